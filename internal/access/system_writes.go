@@ -2,7 +2,6 @@ package access
 
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // systemFenceKey is an empty row of the system shards, which log no version of the roles. Each WaitForRoles writes it again.
@@ -26,10 +25,6 @@ func (gate *Gate) FenceSystemWrite(done func(*pb.Precondition, *pb.Error)) {
 
 // invalidateSystemFences makes the preconditions of all earlier calls of FenceSystemWrite fail.
 func (gate *Gate) invalidateSystemFences(done func(*pb.Error)) {
-	if !version.UndoChecks.IsEnabled(gate.options.Directory.GetClusterVersion()) {
-		done(nil)
-		return
-	}
 	write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(systemFenceKey)}}}
 	gate.options.Coordinator.ServeSystem(&pb.Request{Write: write}, func(response *pb.Response) {
 		if response.Error != nil {

@@ -8,7 +8,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/backup/repository"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // A cluster that starts from copies of all disks has the original's ID and attachment. The directory stores a random token before
@@ -18,10 +17,6 @@ var errCopiedCluster = errors.New("another cluster with the same ID has written 
 
 // reserveAppend sets the token of the next segment. It fences the cluster if the last segment is a copy's.
 func (writer *ledgerWriter) reserveAppend(summary *backuppb.Summary) error {
-	summary.AppendToken = 0
-	if writer.target.AppendSequence == 0 && !version.BackupTakeOvers.IsEnabled(writer.Directory.GetClusterVersion()) {
-		return nil
-	}
 	sequence, lastToken := writer.ledger.State.Sequence+1, writer.ledger.State.Summary.AppendToken
 	token := uint64(writer.ClusterID)&^math.MaxUint32 | uint64(writer.Random.Uint32()|1)
 	if lastToken>>32 != token>>32 { // Release 0.9.0 repeats the token of the writer from which it has taken over.

@@ -14,7 +14,6 @@ import (
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -63,15 +62,11 @@ func (task *task) syncSettings() error {
 	return task.syncSetting(attachmentSetting)
 }
 
-// beginChange checks the cluster version, reads the settings, and returns the canonical form of a URL.
+// beginChange reads the settings, and returns the canonical form of a URL.
 func (task *task) beginChange(text string) (url string, err error) {
 	url, err = task.parseURL(text)
 	if err == nil {
 		err = task.syncSettings()
-	}
-	if current := task.Directory.GetClusterVersion(); err == nil && !version.Backups.IsEnabled(current) {
-		err = pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
-			"backups need cluster version %d, but the cluster has version %d; run 'tidemark upgrade finalize'", version.Backups, current)
 	}
 	return url, err
 }

@@ -21,7 +21,6 @@ import (
 	"github.com/wilvane/tidemark/internal/ratelimit"
 	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // segmentPageCount limits the receipts of a segment, in units of Tuning.PageBytes.
@@ -163,10 +162,7 @@ func (collector *changeCollector) addExpiry(segment *backuppb.Segment, page rece
 
 func (collector *changeCollector) addSettings(segment *backuppb.Segment) error {
 	err := collector.awaitCall(collector.Directory.SyncRecords)
-	settings := &backuppb.ClusterSettings{LegalHolds: collector.Purges.Holds.ListLegalHolds()}
-	if version.PartialBatches.IsEnabled(collector.Directory.GetClusterVersion()) {
-		settings.LostPeriods = collector.listLostPeriods()
-	}
+	settings := &backuppb.ClusterSettings{LegalHolds: collector.Purges.Holds.ListLegalHolds(), LostPeriods: collector.listLostPeriods()}
 	for _, name := range copiedSettings {
 		settings.Values = append(settings.Values, &pb.Row{Key: []byte(name), Value: collector.Directory.GetSetting(name)})
 	}

@@ -15,15 +15,12 @@ import (
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/table"
 	"github.com/wilvane/tidemark/internal/tombstone"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // changeFile is a file that is being built. It is an lsm.ChangeVisitor.
 type changeFile struct {
 	*repository.FileBuilder
 	rowBytes uint64
-	// namesUnloggedGaps is set if the cluster has the gate of log gaps, which a shard on old disks may lack.
-	namesUnloggedGaps bool
 }
 
 func (file *changeFile) VisitVersion(entry *table.Entry) {
@@ -42,10 +39,7 @@ func (file *changeFile) VisitTombstone(part tombstone.Tombstone) {
 // addPiece adds the changes of window, or a part with the same start and After once the file has maxBytes or the log gaps differ. It returns that part.
 func (file *changeFile) addPiece(reader *shard.ChangeReader, window lsm.ChangeWindow, pageBytes, maxBytes int) (lsm.ChangeWindow, error) {
 	isFull := func() bool { return file.GetByteCount() >= maxBytes }
-	gaps := reader.State.LogGaps
-	if file.namesUnloggedGaps {
-		gaps = reader.State.ListKnownGaps()
-	}
+	gaps := reader.State.ListKnownGaps()
 	window.Span = gaps.FindFirstPart(window.Span, window.After, window.Through)
 	for unread := window; ; {
 		read, err := reader.ReadChanges(unread, pageBytes, true, file)
@@ -111,19 +105,13 @@ func (writer *changeWriter) writeWindows(task *task, last *repository.FileName, 
 	if err == nil {
 		err = writer.checkNoCopy(task, opened)
 	}
-	namesUnloggedGaps := version.LogGaps.IsEnabled(writer.Directory.GetClusterVersion())
-	var ledgerError error
-	if err == nil && !namesUnloggedGaps && !writer.Directory.IsSynced() {
-		windows, ledgerError = writer.omitWindowsAfterLostRuns(task, windows)
-	}
 	upload := &changeUpload{writer: writer, task: task, unread: windows, file: changeFile{FileBuilder: fileBuilders.Get().(*repository.FileBuilder)}}
-	upload.file.namesUnloggedGaps = namesUnloggedGaps
 	for err == nil && len(upload.unread) > 0 {
 		err = upload.writeFile(opened, last, timestamp)
 	}
 	fileBuilders.Put(upload.file.FileBuilder)
 	writer.stats.BackedUpBytes += upload.file.rowBytes
-	return cmp.Or(err, ledgerError)
+	return err
 }
 
 // changeUpload is one call of writeWindows.

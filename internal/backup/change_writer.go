@@ -42,8 +42,6 @@ type changeWriter struct {
 	gapScans map[identity.ShardID]*gapScan
 	// uncovered has the led shards with timestamps that are ahead of the clock, and above the coverage of all keys.
 	uncovered map[identity.ShardID]uncoveredTimestamp
-	// hasLostRunByGap has the results of omitWindowsAfterLostRuns.
-	hasLostRunByGap map[unloggedGapKey]bool
 	// Each of these is the end of a stream, or zero if the next file starts one.
 	lastLiveFile, lastCatchUpFile repository.FileName
 	isCatchingUp                  bool
@@ -69,7 +67,7 @@ func (service *Service) updateChangeWriter() {
 		service.changeWriter = nil
 	case previous == nil || previous.target.Id != attachment.Id || previous.target.ChangeStartTimestamp != attachment.ChangeStartTimestamp:
 		progress := changeProgress{{Timestamp: hlc.Timestamp(attachment.ChangeStartTimestamp)}}
-		started := &changeWriter{Service: service, target: attachment, progress: progress, hasLostRunByGap: map[unloggedGapKey]bool{}}
+		started := &changeWriter{Service: service, target: attachment, progress: progress}
 		service.changeWriter = started
 		service.Loop.Post(func() { service.startTask(started.runRounds) })
 	}

@@ -10,8 +10,8 @@ import (
 
 // checkEncryptionVersion refuses encrypted repositories while a node may be unable to read them.
 func (service *Service) checkEncryptionVersion() error {
-	if err := version.EncryptedBackups.CheckOption(service.Directory.GetClusterVersion(), "an encrypted repository", ""); err != nil {
-		return pb.NewInvalidError("%v", err)
+	if refusal := service.Directory.CheckGate(version.EncryptedBackups, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "encrypted repositories"); refusal != nil {
+		return refusal
 	}
 	return nil
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/purge/clockhistory"
-	"github.com/wilvane/tidemark/internal/version"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -83,9 +82,7 @@ func (listing *fileListing) findFiles(opened *repository.Repository) (err error)
 // addExpiries makes segment remove the expired files from the catalog.
 func (writer *ledgerWriter) addExpiries(segment *backuppb.Segment, listing *fileListing) {
 	segment.Expiries = writer.ledger.ListExpiries(listing.expired, listing.cutoff)
-	if version.BackupFileCutoff.IsEnabled(writer.Directory.GetClusterVersion()) {
-		segment.Summary.FileCutoff = uint64(max(writer.ledger.GetFileCutoff(), listing.cutoff))
-	}
+	segment.Summary.FileCutoff = uint64(max(writer.ledger.GetFileCutoff(), listing.cutoff))
 }
 
 func (expirer *expirer) takeListing() (listing *fileListing) {

@@ -11,7 +11,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/backup/repository"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // idleRoundCount is the number of ledger intervals after which a segment is written although nothing needs it.
@@ -117,9 +116,7 @@ func (writer *ledgerWriter) runRound() error {
 			writer.hasFailed = true
 			return err
 		}
-		if version.CountedStreams.IsEnabled(writer.Directory.GetClusterVersion()) {
-			segment.CountedStreams = writer.ledger.ListUncountedStreams()
-		}
+		segment.CountedStreams = writer.ledger.ListUncountedStreams()
 		appendError := writer.appendWithRetry(segment)
 		// A newly loaded ledger has not helped. A conflict shows that the repository accepts segments.
 		if appendError != nil && !writer.hasAppended && !errors.Is(appendError, repository.ErrConflict) {

@@ -16,7 +16,6 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/rowblock"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // livePageCount limits the rows of one RestoreSpan, in units of Tuning.PageBytes.
@@ -271,7 +270,7 @@ func (live *liveRestore) markUndone(fence *pb.Precondition) error {
 // checkRows makes dry runs of the loads, until a named purge covers a row that is not sealed. It counts the covered rows.
 func (live *liveRestore) checkRows(results *pb.RestoreSpanResponse) error {
 	purgeIDs := live.response.Restore.Source.UndonePurges
-	if len(purgeIDs) == 0 || !version.UndoChecks.IsEnabled(live.Directory.GetClusterVersion()) {
+	if len(purgeIDs) == 0 {
 		return nil
 	}
 	receipts, err := awaitResult(live.task, func(done func([]*shardpb.Receipt, *pb.Error)) { live.Purges.Receipts.FindReceipts(purgeIDs, done) })

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -12,7 +11,6 @@ import (
 	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -81,13 +79,10 @@ func (service *Service) RestoreCluster(request *pb.RestoreClusterRequest, done f
 }
 
 func (task *task) checkAllowMissing(selected *pb.RestoreSource) *pb.Error {
-	switch {
-	case !selected.AllowMissing:
-		return nil
-	case !selected.AllowStale:
+	if selected.AllowMissing && !selected.AllowStale {
 		return pb.NewInvalidError("--allow-missing needs --allow-stale")
 	}
-	return task.Directory.CheckGate(version.MissingSpans, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "restores with --allow-missing")
+	return nil
 }
 
 // describeRestore returns the restore of record. If that may leave out spans, the result has its exact stale spans while the plan exists.
@@ -133,18 +128,15 @@ func (task *task) makeRestoreRecord(request, call *pb.RestoreClusterRequest) (*b
 	if err != nil {
 		return nil, err
 	}
-	if failure := task.checkPlanGates(plan); failure != nil {
-		return nil, failure
-	}
 	record.Restore.TakeOver, record.Restore.State, record.LedgerSequence = request.TakeOver, restoreClosing, source.State.Sequence
 	record.Request.Source.Timestamp = record.Restore.Source.Timestamp
-	record.MayHaveLostNames = version.NameCutoffs.IsEnabled(task.Directory.GetClusterVersion())
+	record.MayHaveLostNames = true
 	if call.IsDryRun && request.Source.AllowMissing {
 		record.Restore.StaleSpans = plan.StaleSpans
 	}
 	if call.TakeOver && call.IsDryRun {
 		record.Restore.WriterState = source.getWriterState(call.ObservesWriter)
-	} else if call.TakeOver && version.ConditionalTakeOvers.IsEnabled(task.Directory.GetClusterVersion()) {
+	} else if call.TakeOver {
 		record.Restore.WriterState = source.getWriterState(call.ExpectedWriterState.GetMustBeStopped())
 	}
 	err = task.probeNodes(&backuppb.WorkRequest{Url: source.url, RepositoryId: source.GetID()})
@@ -156,18 +148,6 @@ func (task *task) makeRestoreRecord(request, call *pb.RestoreClusterRequest) (*b
 		record.Restore.IsWriterRunning, err = task.observeWriter(source)
 	}
 	return record, err
-}
-
-// checkPlanGates refuses a plan with fields that an older node would ignore.
-func (task *task) checkPlanGates(plan *repository.Plan) *pb.Error {
-	const code = pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED
-	switch {
-	case slices.ContainsFunc(plan.Parts, func(part *backuppb.RestorePart) bool { return len(part.WriterEnds) > 0 }):
-		return task.Directory.CheckGate(version.SuccessorChanges, code, "restores of a successor that has no bases")
-	case slices.ContainsFunc(plan.Parts, func(part *backuppb.RestorePart) bool { return len(part.Rollbacks) > 0 }):
-		return task.Directory.CheckGate(version.BackupTakeOvers, code, "restores of a take-over that has no bases")
-	}
-	return nil
 }
 
 // checkUnused keeps a restore from closing any shard of a cluster that is in use. Each shard checks again when it closes.
@@ -362,9 +342,7 @@ func (step *restoreStep) fixLedger() error {
 		record.Timestamp, record.RequestTimestampBound = uint64(ledger.GetHighestTimestamp()+1), ledger.State.Summary.RequestTimestampBound
 		record.Restore.PartialBatchCount, record.Restore.PartialBatchIds = listed.PartialBatchCount, listed.PartialBatchIds
 		record.Restore.ShortenedHoldCount, record.Restore.ShortenedHolds = listed.ShortenedHoldCount, listed.ShortenedHolds
-		if version.PartialBatches.IsEnabled(step.Directory.GetClusterVersion()) {
-			record.EarlierLostPeriods = ledger.State.Settings.GetLostPeriods()
-		}
+		record.EarlierLostPeriods = ledger.State.Settings.GetLostPeriods()
 	})
 }
 

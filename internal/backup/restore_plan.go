@@ -11,7 +11,6 @@ import (
 	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // A restore chooses the time of each key once, before it starts. The source may write more files meanwhile.
@@ -63,9 +62,6 @@ func getPlanPageName(record *backuppb.RestoreRecord, index uint32) string {
 
 // storePlan precedes the storing of record. It stores the stale spans of plan, unless record lists them all.
 func (task *task) storePlan(record *backuppb.RestoreRecord, plan *repository.Plan) error {
-	if !version.BackupTakeOvers.IsEnabled(task.Directory.GetClusterVersion()) {
-		return nil
-	}
 	record.PlanId = task.Random.Uint64() | 1
 	if hasSameStaleSpans(record.Restore.StaleSpans, plan.StaleSpans) {
 		return nil

@@ -8,7 +8,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/backup/repository"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // A bound of a stale span may be the key of a row, and no purge reaches the record of a restore. The record of an ended restore
@@ -16,24 +15,22 @@ import (
 
 func hasBounds(stale *pb.StaleSpan) bool { return stale.Span != nil }
 
-// hasEndedStaleBounds reports whether a restore has ended below the gate of removeStaleBounds, and has such bounds.
+// hasEndedStaleBounds reports whether a restore has ended below cluster version 6, and still has such bounds.
 func (service *Service) hasEndedStaleBounds() bool {
 	return !service.IsRestoring() && slices.ContainsFunc(service.restore.GetRestore().GetStaleSpans(), hasBounds)
 }
 
 // removeStaleBounds changes the record of an ended restore.
 func (service *Service) removeStaleBounds(record *backuppb.RestoreRecord) {
-	if version.StaleBoundRemoval.IsEnabled(service.Directory.GetClusterVersion()) {
-		for _, stale := range record.Restore.StaleSpans {
-			stale.Span = nil
-		}
+	for _, stale := range record.Restore.StaleSpans {
+		stale.Span = nil
 	}
 }
 
 // waitToRemoveStaleBounds runs on every node while hasEndedStaleBounds.
 func (task *task) waitToRemoveStaleBounds() {
 	for task.hasEndedStaleBounds() {
-		if task.Directory.IsLeader() && version.StaleBoundRemoval.IsEnabled(task.Directory.GetClusterVersion()) {
+		if task.Directory.IsLeader() {
 			_ = (&restoreStep{task: task, record: task.restore}).updateRecord(task.removeStaleBounds) // The next round repeats a failure.
 		}
 		task.sleep(task.Tuning.LedgerInterval)

@@ -15,7 +15,6 @@ import (
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
-	"github.com/wilvane/tidemark/internal/version"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -48,7 +47,7 @@ func ReportRepository(ctx context.Context, openStore func(context.Context, strin
 		return &recovery.Report{BackupError: fmt.Sprintf("%s: cluster %d has already succeeded this one; empty these nodes, and join that", url, successorID)}
 	}
 	report := &recovery.Report{BackupTimestamp: getOwnTimestamp(ledger, request.ClusterId, attachment.GetStatus().GetRepository().GetWriterClusterId())}
-	if attachment.AppendSequence != 0 { // The cluster has version.BackupTakeOvers.
+	if attachment.AppendSequence != 0 { // It is zero if the last append preceded cluster version 4.
 		report.BackupReference = shardpb.MustMarshal(&backuppb.Attachment{
 			RepositoryId: attachment.RepositoryId, AppendSequence: attachment.AppendSequence, Status: &pb.BackupStatus{Repository: &pb.Repository{Url: url}},
 		})
@@ -139,9 +138,7 @@ func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans rec
 		// Its files and its ledger_timestamp may then have passed purges of the successor, which they lack.
 		segment.Marks, segment.Summary.LedgerTimestamp, record.PreviousEndTimestamp = marks, min(segment.Summary.LedgerTimestamp, start-1), start-1
 		segment.Summary.HighestTimestamp = uint64(ledger.GetHighestTimestamp())
-		if version.SuccessorChanges.IsEnabled(task.Directory.GetClusterVersion()) {
-			record.Recovered = recovered
-		}
+		record.Recovered = recovered
 		return runInOrder(func() error { return task.storeMarks(convertMarks(slices.Concat(ledger.State.Marks, marks))) },
 			func() error { return task.storeMissingReceipts(added) })
 	})

@@ -10,7 +10,6 @@ import (
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // maxRunningWriterAge is the age of a repository's highest timestamp above which its writer counts as stopped, whatever the clocks' offset.
@@ -30,11 +29,9 @@ func (task *task) takeOver(source *source, completeSegment func(*backuppb.Segmen
 		if isBehind { // The catalog omits the writer's change files since it was loaded.
 			summary.ChangeSequenceSum = min(summary.ChangeSequenceSum, sumChangeSequences(catalog))
 		}
-		segment := &backuppb.Segment{Summary: summary, Catalog: catalog}
+		segment := &backuppb.Segment{Summary: summary}
 		record := &backuppb.TakeOver{WriterClusterId: summary.WriterClusterId, PreviousWriterClusterId: previousID}
-		if version.BackupTakeOvers.IsEnabled(task.Directory.GetClusterVersion()) {
-			segment.Catalog = replaceTakeOvers(catalog, append(slices.Clip(catalog.TakeOvers), record))
-		}
+		segment.Catalog = replaceTakeOvers(catalog, append(slices.Clip(catalog.TakeOvers), record))
 		if err := completeSegment(segment, record, receipts); err != nil {
 			return err
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/security"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -90,10 +89,6 @@ func (feed *Feed) findStart(request *pb.WatchRequest) {
 	if request.ClusterId != 0 && request.ClusterId != uint64(options.ClusterID) {
 		feed.endWithFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
 			"the feed began on cluster %d, and this is cluster %d: discard the copy", request.ClusterId, uint64(options.ClusterID)))
-		return
-	}
-	if failure := options.Directory.CheckGate(version.ChangeFeeds, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "feeds"); failure != nil {
-		feed.endWithFailure(failure)
 		return
 	}
 	if failure := feed.service.checkConnectivity(); failure != nil {

@@ -13,7 +13,6 @@ import (
 	"github.com/wilvane/tidemark/internal/merge/mergepb"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard"
-	"github.com/wilvane/tidemark/internal/version"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -25,8 +24,6 @@ func (service *Service) checkShard(leader *replica.Replica, removesBound bool) *
 	switch {
 	case id == identity.DirectoryShardID:
 		return newRefusal("shard %d is the directory, which does not merge", id)
-	case !version.ShardMerges.IsEnabled(state.ClusterVersion):
-		return newConflict("shard %d has cluster version %d, and merges need %d", id, state.ClusterVersion, version.ShardMerges)
 	case state.Merge != nil || service.targets[id] != nil || len(state.PendingSplits) > 0:
 		return newConflict("shard %d has not finished a split or merge", id)
 	case !leader.IsReplicatedToAll(0, service.IsDestroyed):
@@ -92,8 +89,7 @@ func (service *Service) handleVoterRequest(_ identity.NodeID, request *mergepb.V
 	respond(&mergepb.Response{Error: failure})
 }
 
-// queryMergeCheckpoint is a store.MergeCheckpointQuery. A node of release 0.9.0 or earlier refuses the request with
-// PRECONDITION_FAILED. It counts, or the source and the erasure of its rows would wait for the upgrade.
+// queryMergeCheckpoint is a store.MergeCheckpointQuery.
 func (service *Service) queryMergeCheckpoint(successor, source *pb.ShardDescriptor, done func(isCheckpointed bool)) {
 	hasCheckpoint, remainingCount := map[identity.ReplicaID]bool{}, len(successor.Replicas)
 	for _, member := range successor.Replicas {
@@ -101,7 +97,7 @@ func (service *Service) queryMergeCheckpoint(successor, source *pb.ShardDescript
 			if remainingCount == 0 {
 				return
 			}
-			hasCheckpoint[member.GetReplicaID()] = response.Error == nil || response.Error.Code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED
+			hasCheckpoint[member.GetReplicaID()] = response.Error == nil
 			isCheckpointed := successor.HasQuorum(func(id identity.ReplicaID) bool { return hasCheckpoint[id] })
 			if remainingCount--; isCheckpointed || remainingCount == 0 {
 				remainingCount = 0
@@ -118,18 +114,12 @@ func (service *Service) queryVoter(voter identity.NodeID, successor, source *pb.
 		relays := slices.DeleteFunc(slices.Concat(successor.Replicas, source.Replicas), func(member *pb.ReplicaDescriptor) bool {
 			return member.GetNode() == voter || member.GetNode() == service.NodeID
 		})
-		if code := response.Error.GetCode(); response.Error == nil || len(relays) == 0 ||
-			code == pb.ErrorCode_ERROR_CODE_CONFLICT || code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
+		if response.Error == nil || len(relays) == 0 || response.Error.Code == pb.ErrorCode_ERROR_CODE_CONFLICT {
 			done(response)
 			return
 		}
 		relay := relays[service.Random.IntN(len(relays))].GetNode()
-		callNode(service, voterMethod, relay, &mergepb.VoterRequest{ReplacedSource: source, RelayedNodeId: uint32(voter)}, func(relayed *mergepb.Response) {
-			if relayed.Error != nil { // The refusal of a relay of release 0.9.0 says nothing about voter.
-				relayed = response
-			}
-			done(relayed)
-		})
+		callNode(service, voterMethod, relay, &mergepb.VoterRequest{ReplacedSource: source, RelayedNodeId: uint32(voter)}, done)
 	})
 }
 

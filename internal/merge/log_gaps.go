@@ -29,7 +29,7 @@ func (service *Service) describeGaps(state *shard.State) *mergepb.GapProgress {
 	return &mergepb.GapProgress{LoggedEnds: listEnds(state.LogGaps), UnloggedEnds: listEnds(state.UnloggedGaps), ChangeProgress: uint64(progress)}
 }
 
-// checkGaps fails while the merge of source must wait for change files. target is nil if its leader runs release 0.12.0 or earlier.
+// checkGaps fails while the merge of source must wait for change files.
 func (service *Service) checkGaps(source *shard.State, target *mergepb.GapProgress) *pb.Error {
 	own, markTimestamp := service.describeGaps(source), hlc.Timestamp(source.Boundary.GetPurgeTimestamp())
 	listEndsAbove := func(gaps *mergepb.GapProgress, progress uint64) []uint64 {
