@@ -80,7 +80,7 @@ func (client *Client) VerifyBackups(ctx context.Context, url, pageToken string) 
 
 // RestoreCluster starts or continues a restore into a new cluster. GetBackupStatus shows its progress.
 func (client *Client) RestoreCluster(ctx context.Context, request *pb.RestoreClusterRequest) (*pb.Restore, error) {
-	if err := client.checkRestoreOptions(ctx, request); err != nil {
+	if err := client.checkClusterVersion(ctx); err != nil {
 		return nil, err
 	}
 	return callBackups(ctx, client, pb.BackupsClient.RestoreCluster, cmp.Or(request, new(pb.RestoreClusterRequest)))
@@ -90,7 +90,7 @@ func (client *Client) RestoreCluster(ctx context.Context, request *pb.RestoreClu
 // the ResumeKey of the result, until that key is empty.
 func (client *Client) RestoreSpan(ctx context.Context, request *pb.RestoreSpanRequest) (*pb.RestoreSpanResponse, error) {
 	ctx = client.BindContext(ctx)
-	if err := client.checkUndoTimestamp(ctx, request.GetSource()); err != nil {
+	if err := client.checkClusterVersion(ctx); err != nil {
 		return nil, err
 	}
 	if span := request.GetSource().GetSpan(); span != nil && !request.IsDryRun {

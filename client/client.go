@@ -64,10 +64,10 @@ type Options struct {
 
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
-	// hasExtendedWrites is set once a node has reported the cluster version of that gate.
-	hasExtendedWrites atomic.Bool
-	options           Options
-	id                uint64
+	// hasBaselineVersion is set once a node has reported at least version.BaselineClusterVersion.
+	hasBaselineVersion atomic.Bool
+	options            Options
+	id                 uint64
 	// origin is the zero of every time.Duration that is a point in time.
 	origin time.Time
 	// lifetime ends with Close.

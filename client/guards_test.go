@@ -85,7 +85,7 @@ func invokeMethod(ctx context.Context, client *Client, method reflect.Method) er
 	}
 	samples[reflect.TypeFor[[]Span]()], samples[reflect.TypeFor[time.Duration]()] = span, time.Hour
 	samples[reflect.TypeFor[int]()] = 1
-	client.hasExtendedWrites.Store(true)
+	client.hasBaselineVersion.Store(true)
 	samples[reflect.TypeFor[[]Row]()] = []Row{{Key: []byte("key")}}
 	samples[reflect.TypeFor[LoadOptions]()] = LoadOptions{AsOf: Timestamp(testTimestamp)}
 	arguments := []reflect.Value{reflect.ValueOf(client), reflect.ValueOf(ctx)}

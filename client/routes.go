@@ -17,6 +17,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/recipient"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -143,8 +144,8 @@ func (client *Client) installRoutes(response *pb.GetRoutesResponse, address stri
 		return failure
 	}
 	current.ancestry = recipient.ReadAncestry(response)
-	if pb.CheckExtendedWrites(response.ClusterVersion) == nil {
-		client.hasExtendedWrites.Store(true)
+	if response.ClusterVersion >= version.BaselineClusterVersion {
+		client.hasBaselineVersion.Store(true)
 	}
 	addresses := map[identity.NodeID]string{}
 	cursor := &routeCursor{encoded: slices.Clone(response.Cursor)} // The caller of GetRoutes owns response.

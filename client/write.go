@@ -81,8 +81,7 @@ func (client *Client) startWrite(ctx context.Context, batch *Batch, startTime ti
 		done(WriteResult{}, convertError(batch.misuse, nil))
 		return
 	}
-	// A node of the previous release would ignore the new fields.
-	needsVersion := !client.hasExtendedWrites.Load() && write.IsExtended()
+	needsVersion := !client.hasBaselineVersion.Load() && write.IsExtended()
 	if len(write.RangeDeletes) > 0 || write.Purge != nil {
 		ctx, done = client.BindContext(ctx), omitReplacedCutoff(done)
 	}
@@ -135,13 +134,9 @@ func (client *Client) startWrite(ctx context.Context, batch *Batch, startTime ti
 	}
 }
 
-// sendIfSupported is sendWrite for a write that needs version.ExtendedWrites.
+// sendIfSupported is sendWrite for a write that needs checkClusterVersion.
 func (call *call) sendIfSupported(purge *pendingPurge) {
-	routes, err := call.client.GetRoutes(call.ctx)
-	if refusal := pb.CheckExtendedWrites(routes.GetClusterVersion()); err == nil && refusal != nil {
-		err = convertError(refusal, nil)
-	}
-	if err != nil {
+	if err := call.client.checkClusterVersion(call.ctx); err != nil {
 		call.finish(nil, err)
 	} else {
 		call.sendWrite(purge)

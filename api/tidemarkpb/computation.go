@@ -8,7 +8,6 @@ import (
 	"sort"
 
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -25,7 +24,7 @@ const (
 	MaxKeyOffsetCount    = 16
 )
 
-// IsExtended reports whether the write needs the gate version.ExtendedWrites. request may be nil.
+// IsExtended reports whether the write has a computation, a list of preconditions or a plan. request may be nil.
 func (request *WriteRequest) IsExtended() bool {
 	if request == nil {
 		return false
@@ -36,17 +35,6 @@ func (request *WriteRequest) IsExtended() bool {
 		}
 	}
 	return len(request.Preconditions) > 0 || request.Plan != nil
-}
-
-// ExtendedWriteFeatures names what version.ExtendedWrites enables, for error messages.
-const ExtendedWriteFeatures = "commit timestamps, adds and several preconditions"
-
-// CheckExtendedWrites returns an INVALID_ARGUMENT error unless clusterVersion has version.ExtendedWrites.
-func CheckExtendedWrites(clusterVersion uint32) *Error {
-	if version.ExtendedWrites.IsEnabled(clusterVersion) {
-		return nil
-	}
-	return NewInvalidError("%s need cluster version %d: finalize the upgrade", ExtendedWriteFeatures, version.ExtendedWrites)
 }
 
 // ListPreconditions returns the write's preconditions from either field.

@@ -18,18 +18,12 @@ import (
 
 func (restore *restoreCommand) restoreLive(ctx context.Context, cluster *client.Client) error {
 	runner, err := restore.newImporter(ctx)
-	if err == nil {
-		err = restore.extractPolicyIDs(ctx, runner)
-	}
 	var planned *pb.Restore
 	if err == nil {
 		planned, err = restore.planLiveRestore(ctx, cluster, runner)
 	}
 	if err == nil && !restore.isConfirmed && len(planned.Source.UndonePurges) > 0 { // The question may have outdated the checks.
 		_, err = restore.checkSource(ctx, cluster, &restore.source)
-	}
-	if err == nil && !restore.isConfirmed {
-		err = checkUnnamedPurges(ctx, runner, planned)
 	}
 	if err == nil {
 		err = restore.runLiveRestore(ctx, cluster, runner, planned)
@@ -97,12 +91,6 @@ func (restore *restoreCommand) planLiveRestore(ctx context.Context, cluster *cli
 	if err == nil {
 		err = restore.checkEachReference(ctx, cluster, first.Restore.Source.Timestamp)
 	}
-	if err == nil {
-		err = restore.expandPolicies(ctx, runner, first.Restore)
-	}
-	if err == nil {
-		err = checkUnnamedPurges(ctx, runner, first.Restore)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +119,7 @@ func (restore *restoreCommand) listPolicyIDs() (policyIDs []string) {
 			policyIDs = append(policyIDs, reference)
 		}
 	}
-	return append(policyIDs, restore.expandedPolicyIDs...)
+	return policyIDs
 }
 
 // runLiveRestore keeps the point deletes after the restored time while it loads. Only a hold keeps those that an undone purge hides.
@@ -152,12 +140,6 @@ func (restore *restoreCommand) runLiveRestore(ctx context.Context, cluster *clie
 		if err := runner.StopPolicy(ctx, policyID, span); err != nil {
 			return runner.Changes.Finish(err)
 		}
-	}
-	if len(restore.expandedPolicyIDs) > 0 { // They may have made further purges before they were stopped.
-		if err := restore.expandPolicies(ctx, runner, planned); err != nil {
-			return runner.Changes.Finish(err)
-		}
-		purgeIDs, restore.source.UndonePurges = planned.Source.UndonePurges, planned.Source.UndonePurges
 	}
 	printProgress := restore.makeProgressLimiter()
 	runner.Changes.BeginMarks(purgeIDs...) // The first page marks them, and any later purges of the policies.

@@ -12,7 +12,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/cli/importer"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 const restoreFailureMessage = "the restore has failed, and the cluster serves nothing; repair the repository and repeat the command, or use a new cluster"
@@ -24,10 +23,6 @@ type restoreCommand struct {
 	source                                            pb.RestoreSource
 	isLive, takesOver, allowsLostDeletes, isConfirmed bool
 	isDrill, fencesRunningWriter                      bool
-	// expandedPolicyIDs are the policies of --undo whose purges the command lists itself. source then lacks them.
-	expandedPolicyIDs []string
-	// expandedPurgeIDs are the purges of those policies that --undo names too. source also lacks them.
-	expandedPurgeIDs []string
 }
 
 func newBackupRestoreCommand(app *app) *cobra.Command {
@@ -133,15 +128,6 @@ func (restore *restoreCommand) planClusterRestore(ctx context.Context, cluster *
 	return planned, err
 }
 
-// repeatWriterCheck refuses a writer that has returned during the question, if a node might ignore expected_writer_state.
-func (restore *restoreCommand) repeatWriterCheck(ctx context.Context, cluster *client.Client, request *pb.RestoreClusterRequest) error {
-	routes, err := cluster.GetRoutes(ctx)
-	if err == nil && !version.ConditionalTakeOvers.IsEnabled(routes.ClusterVersion) {
-		_, err = restore.planClusterRestore(ctx, cluster, request)
-	}
-	return err
-}
-
 func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *client.Client) error {
 	request := &pb.RestoreClusterRequest{
 		Source: &restore.source, TakeOver: restore.takesOver, IsDryRun: true, ObservesWriter: restore.takesOver && !restore.fencesRunningWriter,
@@ -151,9 +137,6 @@ func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *clie
 		err = restore.confirmPlan(planned, "Restore this, and stop the backups of the repository's writer for good?")
 	} else if err == nil {
 		err = restore.confirmPlan(planned, "Restore this into the cluster, whose writes and purges the repository will not get?")
-	}
-	if err == nil && request.ObservesWriter && !restore.isConfirmed {
-		err = restore.repeatWriterCheck(ctx, cluster, request)
 	}
 	if err != nil {
 		return err

@@ -178,7 +178,7 @@ func (undo *fileUndo) markCoveringTargets(ctx context.Context, rows []client.Row
 			return slices.ContainsFunc(rows, func(row client.Row) bool { return target.coversRow(row, options) })
 		})
 	}
-	if findCoveringTarget() >= 0 && undo.hasDryRuns() {
+	if findCoveringTarget() >= 0 {
 		options.IsDryRun, options.UndonePurgeIDs = true, undo.listAllIDs()
 		result, err := undo.Cluster.Load(ctx, rows, options)
 		if err != nil {

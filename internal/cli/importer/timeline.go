@@ -88,16 +88,6 @@ func (timeline *timeline) getStartTimestamp(ctx context.Context) (_ client.Times
 		return timeline.startTimestamp, nil
 	}
 	timeline.startTimestamp, err = timeline.Cluster.GetLoadTimestamp(ctx)
-	// A node before 0.11.0 needs the spans. The routes give them, unless the user may not read all of each route.
-	if visible := timeline.listVisibleSpans(); errors.Is(err, client.ErrPermissionDenied) && len(visible) > 0 {
-		var spans []client.Span
-		for _, span := range visible {
-			spans = append(spans, convertSpan(span))
-		}
-		if timestamp, spansErr := timeline.Cluster.GetTimestamp(ctx, spans...); !errors.Is(spansErr, client.ErrPermissionDenied) {
-			timeline.startTimestamp, err = timestamp, spansErr
-		}
-	}
 	switch {
 	case errors.Is(err, client.ErrPermissionDenied):
 		err = fmt.Errorf("fix the as-of time: %w", err)

@@ -8,7 +8,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // A mark is final, and a policy's change lasts. So every undo resolves its targets, checks whatever could refuse it,
@@ -78,11 +77,6 @@ func (target *UndoTarget) ListSpans() (spans []keyspan.Span) {
 	return keyspan.Merge(spans)
 }
 
-// hasDryRuns is false during the upgrade from a release without them.
-func (importer *Importer) hasDryRuns() bool {
-	return version.UndoChecks.IsEnabled(importer.Routes.ClusterVersion)
-}
-
 // CheckTarget changes nothing, and fails if a mark would, or if a policy that target does not stop would remove its rows again.
 // It returns, by purge ID, what each mark would return now.
 func (importer *Importer) CheckTarget(ctx context.Context, target *UndoTarget) (undoneIDs map[string][]string, _ error) {
@@ -94,9 +88,6 @@ func (importer *Importer) CheckTarget(ctx context.Context, target *UndoTarget) (
 		} else if policy != nil {
 			return nil, pb.NewRunningPolicyError(purge.Id, purge.PolicyId)
 		}
-	}
-	if !importer.hasDryRuns() {
-		return nil, nil
 	}
 	return importer.markTarget(ctx, target, true)
 }
