@@ -120,6 +120,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 
 - [The server process: one port, formation, status](server-process.md)
 - [Version gates and rolling upgrades](version-gates.md)
+- [One baseline, and clusters that raise themselves to it](one-baseline.md)
 - [Wake-ups, pacing and processors](event-loop.md)
 - [Pacing within the latency limits](pacing.md)
 - [Packets per node, and an interval that follows the load](packets.md)

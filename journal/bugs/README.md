@@ -63,7 +63,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A closing gRPC connection read on without a slot](closing-connection-reads-unmetered.md) | fixed |
 | [A purge among very compressible rows frees no space](compressible-rows-hide-garbage.md) | fixed |
 | [A hold that is created as a restore starts makes it omit the backup's holds](concurrent-hold-drops-restored-holds.md) | fixed |
-| [On nodes of 0.9.0, another undo makes a running live restore return purged rows](concurrent-undo-returns-unnamed-rows.md) | open |
+| [On nodes of 0.9.0, another undo makes a running live restore return purged rows](concurrent-undo-returns-unnamed-rows.md) | fixed |
 | [S3's status 409 failed an upload that its own slow attempt would have completed](conditional-put-conflict.md) | fixed |
 | [The console shows a purge as erased although a restore would return its rows, and eight smaller false reports](console-differs-from-commands.md) | fixed |
 | [The console shows old, missing or wrong information](console-false-reports.md) | fixed |
@@ -734,7 +734,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A batch with other values got `Already run` after an undo](undone-purge-hides-other-values.md) | fixed |
 | [After an undo, each lookup of a restored row walks the later tombstones](undone-purge-slows-scans.md) | fixed |
 | [A request without a fence can still take effect after its caller has gone](unfenced-sealed-purge.md) | fixed |
-| [A shard on disks from before `upgrade finalize` records no gap](unfinalized-disks-record-no-gap.md) | partly fixed |
+| [A shard on disks from before `upgrade finalize` records no gap](unfinalized-disks-record-no-gap.md) | fixed |
 | [Until `recover finish`, purged rows are readable without `read-held`](unfinished-recovery-skips-read-held.md) | fixed |
 | [Unknown protobuf fields bypassed the write limits](unknown-field-amplification.md) | fixed |
 | [A merge before `upgrade finalize` broke intact backups](unlogged-gap-breaks-backup.md) | fixed |

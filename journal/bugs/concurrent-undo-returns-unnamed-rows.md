@@ -1,11 +1,6 @@
 # On nodes of 0.9.0, another undo makes a running live restore return purged rows
 
-State: open
-
-- Group: Lost data and wrong answers
-- Trigger: A node of 0.9.0 serves a live restore, while another command undoes a later purge of its span
-- Effect: The restore returns that purge's rows
-- Workaround: Upgrade the nodes, or run one such command at a time
+State: fixed
 
 **Found by:** a model tester of the fix of [live-undo-on-old-nodes](live-undo-on-old-nodes.md), whose remainder it is.
 
@@ -13,8 +8,9 @@ State: open
 
 **Cause:** A node of 0.9.0 exempts every `undone` purge, and lists them again for each page. The command checks only before the first.
 
-**Fix:** None was built. Those nodes cannot be changed, and any check by the command precedes a page that the mark can overtake. Only refusing every live restore below cluster version 4 would exclude it, which breaks what 0.9.0 documents.
+**Fix:** Those nodes cannot be changed, and any check by the command precedes a page that the mark can overtake. So the client refuses every restore below cluster version 6,
+and no node of this release runs beside one of 0.9.0: see [the one baseline](../one-baseline.md). The commands of earlier releases keep the bug.
 
-**Test:** The expected failure `TestUndoDuringLiveRestoreOnOldNodes` in `internal/compatibility`.
+**Test:** `TestRollingUpgradeOfAnUnfinalizedClusterIsRefused` in `internal/compatibility`. The earlier reproduction went with the source of 0.9.0.
 
 **Cost:** None.

@@ -1,11 +1,6 @@
 # A shard on disks from before `upgrade finalize` records no gap
 
-State: partly fixed
-
-- Group: Lost data and wrong answers
-- Trigger: All voters of a shard return to disks from before `upgrade finalize`, serve, and restart before they reach the directory
-- Effect: A restore can have both the lost writes and the later ones
-- Workaround: Start the directory's nodes first.
+State: fixed
 
 **Found by:** a model tester of the [log gaps](lost-purge-reported-erased.md). Release 0.11.0 has the bug for any old disks.
 
@@ -13,12 +8,12 @@ State: partly fixed
 
 **Cause:** The shard's cluster version returned to 5 with the disks, and was raised only after the entry that ends the gap.
 
-**Fix:** Below version 6, a replica keeps its gaps in memory. The leader logs them once the shard has that version. Until then, plans and change files include them if the cluster has it.
+**First fix, in 0.12.0 and 0.13.0:** Below version 6, a replica keeps its gaps in memory. The leader logs them once the shard has that version. Until then, plans and change files include them if the cluster has it.
 
 A node that has not yet reached the directory cannot tell its disk from one of an unfinalized cluster, whose files must name no gap. It therefore looks in the repository for a run that ends inside the gap.
 If there is one, or it cannot read the ledger, it writes no change across the gap until it knows the cluster version. Waiting without that evidence would stop the backups of an intact, unfinalized cluster whenever its directory is down.
 
-**Remains:** The gap is lost if the voters restart, after a checkpoint, before it is logged. A restore can then mix both histories. A checkpoint of version 5 has no field for the gap, and 0.11.0 stops at an unknown one.
+**What remained:** The gap was lost if the voters restart, after a checkpoint, before it is logged. A restore can then mix both histories. A checkpoint of version 5 has no field for the gap, and 0.11.0 stops at an unknown one.
 These were rejected by argument:
 
 - Naming the gap in a later piece. After an ordinary power loss and upgrade, a base from inside the gap would count as lost.
@@ -26,10 +21,10 @@ These were rejected by argument:
 - Deriving the gap from the stored `rejoin`. That has only its start, and the restart's own election replaces it.
 - Deferring checkpoints until the directory answers. Its outage would then stop the flushes of intact shards.
 
-Left to try: a file of the node for these gaps, which 0.11.0 would have to ignore.
+**Fix:** A leader [raises its shard to version 6 by itself](../one-baseline.md), without the directory, and before it serves. That one entry also has the gaps, so no checkpoint lies between the two.
+The look into the repository is gone. A gap that an earlier release has already dropped stays lost.
 
-**Tests:** `TestShardOnDisksFromBeforeTheFinalizationRecordsItsGap`, `TestShardOnUnfinalizedDisksContinuesNoLostWritesWithoutTheDirectory` and `TestUnfinalizedClusterContinuesItsChangeFilesWithoutTheDirectory` in `internal/simulation`.
-`TestShardOnUnfinalizedDisksKeepsItsGapThroughARestart` is expected to fail. On six processes whose directory returned 25 s late, the restore had the lost row without the check, and equalled the cluster with it.
+**Tests:** `TestShardOnUnfinalizedDisksKeepsItsGapThroughARestart`, which was the expected failure, `TestShardOnDisksFromBeforeTheFinalizationRecordsItsGap`,
+`TestShardOnUnfinalizedDisksContinuesNoLostWritesWithoutTheDirectory` and `TestUnfinalizedClusterContinuesItsChangeFilesWithoutTheDirectory` in `internal/simulation`.
 
-**Cost:** One more entry at the finalization for each shard that has had a recovery election since its leader started.
-Below version 6, a node that has not reached the directory since its start reads the ledger and the new change files' indexes in each round that meets a new gap.
+**Cost:** One entry for each older shard.
