@@ -118,7 +118,12 @@ func decodeRow(message []byte) (Row, error) {
 	}
 	var row pb.Row
 	err := row.UnmarshalVTUnsafe(message)
-	return Row{Key: slices.Clip(row.Key), Value: slices.Clip(row.Value), Timestamp: Timestamp(row.Timestamp)}, err
+	return convertRow(&row), err
+}
+
+// convertRow shares the memory of row.
+func convertRow(row *pb.Row) Row {
+	return Row{Key: slices.Clip(row.Key), Value: slices.Clip(row.Value), Timestamp: Timestamp(row.Timestamp)}
 }
 
 // cutField returns the contents and the encoded length of the field that begins data, or a zero

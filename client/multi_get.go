@@ -17,6 +17,9 @@ type MultiGetOptions struct {
 	Timestamp Timestamp
 	// Strict is as in ScanOptions.
 	Strict bool
+	// Unordered reads each key as a separate latest Get would. That takes the time of one read, but the results can be only
+	// a part of a batch, and their ReadTimestamp is only an upper bound. It has no effect with a Timestamp, and excludes Strict.
+	Unordered bool
 }
 
 // MultiGet reads 1 to 1,000 keys on any shards, at one timestamp, and returns a result for each, in the order of keys.
@@ -26,7 +29,9 @@ func (client *Client) MultiGet(ctx context.Context, keys [][]byte, options Multi
 	if len(keys) > 0 {
 		span.Start = keys[0]
 	}
-	request := &pb.Request{MultiGet: &pb.MultiGetRequest{Keys: keys, ReadTimestamp: uint64(options.Timestamp), Strict: options.Strict}}
+	request := &pb.Request{MultiGet: &pb.MultiGetRequest{
+		Keys: keys, ReadTimestamp: uint64(options.Timestamp), Strict: options.Strict, Unordered: options.Unordered,
+	}}
 	response, err := client.fetchResponse(ctx, request, span)
 	if err != nil {
 		return nil, err

@@ -1497,7 +1497,10 @@ type MultiGetRequest struct {
 	// If zero, the read sees every write acknowledged earlier.
 	ReadTimestamp uint64 `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	// As in ScanRequest.
-	Strict        bool `protobuf:"varint,10,opt,name=strict,proto3" json:"strict,omitempty"`
+	Strict bool `protobuf:"varint,10,opt,name=strict,proto3" json:"strict,omitempty"`
+	// Reads each key as a separate latest get would, which takes the time of one read. The rows can then be only a part of a batch,
+	// and the response has the highest of their read timestamps. It has no effect with a read_timestamp, and excludes strict.
+	Unordered     bool `protobuf:"varint,11,opt,name=unordered,proto3" json:"unordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1549,6 +1552,13 @@ func (x *MultiGetRequest) GetReadTimestamp() uint64 {
 func (x *MultiGetRequest) GetStrict() bool {
 	if x != nil {
 		return x.Strict
+	}
+	return false
+}
+
+func (x *MultiGetRequest) GetUnordered() bool {
+	if x != nil {
+		return x.Unordered
 	}
 	return false
 }
@@ -1606,6 +1616,148 @@ func (x *MultiGetResponse) GetReadTimestamp() uint64 {
 	return 0
 }
 
+type MultiScanRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 1,000 spans, in any order. They may overlap. The call fails with INVALID_ARGUMENT if their encoded rows exceed 16 MiB.
+	Spans []*Span `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	// If zero, the read sees every write acknowledged earlier.
+	ReadTimestamp uint64 `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	// The most rows of each span: at least 1, and at most 100,000 divided by the number of spans.
+	Limit    uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Reverse  bool   `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	KeysOnly bool   `protobuf:"varint,5,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// As in MultiGetRequest, for spans. Each page has its own read_timestamp.
+	Unordered     bool `protobuf:"varint,6,opt,name=unordered,proto3" json:"unordered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MultiScanRequest) Reset() {
+	*x = MultiScanRequest{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MultiScanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MultiScanRequest) ProtoMessage() {}
+
+func (x *MultiScanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MultiScanRequest.ProtoReflect.Descriptor instead.
+func (*MultiScanRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *MultiScanRequest) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *MultiScanRequest) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *MultiScanRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *MultiScanRequest) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
+func (x *MultiScanRequest) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
+	}
+	return false
+}
+
+func (x *MultiScanRequest) GetUnordered() bool {
+	if x != nil {
+		return x.Unordered
+	}
+	return false
+}
+
+type MultiScanResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each span, in the same order. As in a Scan, a page can end before the limit.
+	Pages []*ScanResponse `protobuf:"bytes,1,rep,name=pages,proto3" json:"pages,omitempty"`
+	// The highest of the pages'.
+	ReadTimestamp uint64 `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MultiScanResponse) Reset() {
+	*x = MultiScanResponse{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MultiScanResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MultiScanResponse) ProtoMessage() {}
+
+func (x *MultiScanResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MultiScanResponse.ProtoReflect.Descriptor instead.
+func (*MultiScanResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *MultiScanResponse) GetPages() []*ScanResponse {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *MultiScanResponse) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
 type GetUsageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -1615,7 +1767,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1779,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1792,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetUsageRequest) GetSpan() *Span {
@@ -1661,7 +1813,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1825,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1838,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetUsageResponse) GetRowCount() uint64 {
@@ -1728,7 +1880,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1892,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1905,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanRequest) GetSpan() *Span {
@@ -1833,7 +1985,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1997,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +2010,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1903,7 +2055,7 @@ type ScanPage struct {
 
 func (x *ScanPage) Reset() {
 	*x = ScanPage{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2067,7 @@ func (x *ScanPage) String() string {
 func (*ScanPage) ProtoMessage() {}
 
 func (x *ScanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2080,7 @@ func (x *ScanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPage.ProtoReflect.Descriptor instead.
 func (*ScanPage) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ScanPage) GetEncodedRows() []byte {
@@ -1973,7 +2125,7 @@ type GetTimestampRequest struct {
 
 func (x *GetTimestampRequest) Reset() {
 	*x = GetTimestampRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2137,7 @@ func (x *GetTimestampRequest) String() string {
 func (*GetTimestampRequest) ProtoMessage() {}
 
 func (x *GetTimestampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2150,7 @@ func (x *GetTimestampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampRequest.ProtoReflect.Descriptor instead.
 func (*GetTimestampRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetTimestampRequest) GetSpans() []*Span {
@@ -2031,7 +2183,7 @@ type GetTimestampResponse struct {
 
 func (x *GetTimestampResponse) Reset() {
 	*x = GetTimestampResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2195,7 @@ func (x *GetTimestampResponse) String() string {
 func (*GetTimestampResponse) ProtoMessage() {}
 
 func (x *GetTimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2208,7 @@ func (x *GetTimestampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampResponse.ProtoReflect.Descriptor instead.
 func (*GetTimestampResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetTimestampResponse) GetTimestamp() uint64 {
@@ -2082,6 +2234,8 @@ type Request struct {
 	// Its result is in Response.scan. Neither it nor get_usage can be direct.
 	MultiGet *MultiGetRequest `protobuf:"bytes,9,opt,name=multi_get,json=multiGet,proto3" json:"multi_get,omitempty"`
 	GetUsage *GetUsageRequest `protobuf:"bytes,10,opt,name=get_usage,json=getUsage,proto3" json:"get_usage,omitempty"`
+	// Its result is in Response.scan, whose encoded_rows are a MultiScanResponse that has only pages. It cannot be direct.
+	MultiScan *MultiScanRequest `protobuf:"bytes,11,opt,name=multi_scan,json=multiScan,proto3" json:"multi_scan,omitempty"`
 	// The authenticated caller. The server overwrites it.
 	Principal     string `protobuf:"bytes,15,opt,name=principal,proto3" json:"principal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2090,7 +2244,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2256,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2269,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -2181,6 +2335,13 @@ func (x *Request) GetGetUsage() *GetUsageRequest {
 	return nil
 }
 
+func (x *Request) GetMultiScan() *MultiScanRequest {
+	if x != nil {
+		return x.MultiScan
+	}
+	return nil
+}
+
 func (x *Request) GetPrincipal() string {
 	if x != nil {
 		return x.Principal
@@ -2205,7 +2366,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2378,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2391,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -2299,7 +2460,7 @@ type GetRouteRequest struct {
 
 func (x *GetRouteRequest) Reset() {
 	*x = GetRouteRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2472,7 @@ func (x *GetRouteRequest) String() string {
 func (*GetRouteRequest) ProtoMessage() {}
 
 func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2485,7 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{27}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetRouteRequest) GetKey() []byte {
@@ -2344,7 +2505,7 @@ type GetRouteResponse struct {
 
 func (x *GetRouteResponse) Reset() {
 	*x = GetRouteResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2517,7 @@ func (x *GetRouteResponse) String() string {
 func (*GetRouteResponse) ProtoMessage() {}
 
 func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2530,7 @@ func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteResponse.ProtoReflect.Descriptor instead.
 func (*GetRouteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{28}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetRouteResponse) GetRoute() *Route {
@@ -2388,7 +2549,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2561,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2574,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{29}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -2434,7 +2595,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2607,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2620,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{30}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -2499,7 +2660,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2672,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2685,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{31}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -2596,7 +2757,7 @@ type ReplicaDescriptor struct {
 
 func (x *ReplicaDescriptor) Reset() {
 	*x = ReplicaDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2769,7 @@ func (x *ReplicaDescriptor) String() string {
 func (*ReplicaDescriptor) ProtoMessage() {}
 
 func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2782,7 @@ func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescriptor.ProtoReflect.Descriptor instead.
 func (*ReplicaDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{32}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReplicaDescriptor) GetId() uint64 {
@@ -2668,7 +2829,7 @@ type ShardDescriptor struct {
 
 func (x *ShardDescriptor) Reset() {
 	*x = ShardDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2841,7 @@ func (x *ShardDescriptor) String() string {
 func (*ShardDescriptor) ProtoMessage() {}
 
 func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2854,7 @@ func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDescriptor.ProtoReflect.Descriptor instead.
 func (*ShardDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{33}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardDescriptor) GetId() uint64 {
@@ -2778,7 +2939,7 @@ type ShardRecovery struct {
 
 func (x *ShardRecovery) Reset() {
 	*x = ShardRecovery{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +2951,7 @@ func (x *ShardRecovery) String() string {
 func (*ShardRecovery) ProtoMessage() {}
 
 func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +2964,7 @@ func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecovery.ProtoReflect.Descriptor instead.
 func (*ShardRecovery) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{34}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardRecovery) GetEpoch() uint64 {
@@ -2854,7 +3015,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +3027,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +3040,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{35}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Route) GetShard() *ShardDescriptor {
@@ -2913,7 +3074,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[36]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3086,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[36]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3099,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{36}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NodeAddress) GetNodeId() uint32 {
@@ -2968,7 +3129,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[37]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3141,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[37]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3154,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{37}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetRoutesRequest) GetSpan() *Span {
@@ -3040,7 +3201,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[38]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3213,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[38]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3226,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{38}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -3274,14 +3435,25 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x0freplica_node_id\x18\x03 \x01(\rR\rreplicaNodeId\"^\n" +
 	"\vGetResponse\x12\"\n" +
 	"\x03row\x18\x01 \x01(\v2\x10.tidemark.v1.RowR\x03row\x12%\n" +
-	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestampJ\x04\b\x03\x10\x04\"d\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestampJ\x04\b\x03\x10\x04\"\x82\x01\n" +
 	"\x0fMultiGetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12\x16\n" +
 	"\x06strict\x18\n" +
-	" \x01(\bR\x06strict\"_\n" +
+	" \x01(\bR\x06strict\x12\x1c\n" +
+	"\tunordered\x18\v \x01(\bR\tunordered\"_\n" +
 	"\x10MultiGetResponse\x12$\n" +
 	"\x04rows\x18\x01 \x03(\v2\x10.tidemark.v1.RowR\x04rows\x12%\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"\xcd\x01\n" +
+	"\x10MultiScanRequest\x12'\n" +
+	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12%\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
+	"\areverse\x18\x04 \x01(\bR\areverse\x12\x1b\n" +
+	"\tkeys_only\x18\x05 \x01(\bR\bkeysOnly\x12\x1c\n" +
+	"\tunordered\x18\x06 \x01(\bR\tunordered\"k\n" +
+	"\x11MultiScanResponse\x12/\n" +
+	"\x05pages\x18\x01 \x03(\v2\x19.tidemark.v1.ScanResponseR\x05pages\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"8\n" +
 	"\x0fGetUsageRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\"N\n" +
@@ -3316,7 +3488,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x1acutoff_timeout_nanoseconds\x18\x02 \x01(\x04R\x18cutoffTimeoutNanoseconds\x123\n" +
 	"\x16clips_to_loadable_keys\x18\x03 \x01(\bR\x13clipsToLoadableKeys\"4\n" +
 	"\x14GetTimestampResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"\xd3\x03\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"\x91\x04\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06direct\x18\x02 \x01(\bR\x06direct\x12/\n" +
@@ -3327,7 +3499,9 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\tget_route\x18\a \x01(\v2\x1c.tidemark.v1.GetRouteRequestR\bgetRoute\x129\n" +
 	"\tmulti_get\x18\t \x01(\v2\x1c.tidemark.v1.MultiGetRequestR\bmultiGet\x129\n" +
 	"\tget_usage\x18\n" +
-	" \x01(\v2\x1c.tidemark.v1.GetUsageRequestR\bgetUsage\x12\x1c\n" +
+	" \x01(\v2\x1c.tidemark.v1.GetUsageRequestR\bgetUsage\x12<\n" +
+	"\n" +
+	"multi_scan\x18\v \x01(\v2\x1d.tidemark.v1.MultiScanRequestR\tmultiScan\x12\x1c\n" +
 	"\tprincipal\x18\x0f \x01(\tR\tprincipal\"\x8f\x03\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
@@ -3432,11 +3606,12 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x19\n" +
 	"\x15REPLICA_ROLE_INCOMING\x10\x02\x12\x19\n" +
-	"\x15REPLICA_ROLE_OUTGOING\x10\x032\xd7\x04\n" +
+	"\x15REPLICA_ROLE_OUTGOING\x10\x032\xa8\x05\n" +
 	"\bKeyValue\x12>\n" +
 	"\x05Write\x12\x19.tidemark.v1.WriteRequest\x1a\x1a.tidemark.v1.WriteResponse\x12=\n" +
 	"\x03Get\x12\x17.tidemark.v1.GetRequest\x1a\x18.tidemark.v1.GetResponse\"\x03\x90\x02\x01\x12L\n" +
-	"\bMultiGet\x12\x1c.tidemark.v1.MultiGetRequest\x1a\x1d.tidemark.v1.MultiGetResponse\"\x03\x90\x02\x01\x12@\n" +
+	"\bMultiGet\x12\x1c.tidemark.v1.MultiGetRequest\x1a\x1d.tidemark.v1.MultiGetResponse\"\x03\x90\x02\x01\x12O\n" +
+	"\tMultiScan\x12\x1d.tidemark.v1.MultiScanRequest\x1a\x1e.tidemark.v1.MultiScanResponse\"\x03\x90\x02\x01\x12@\n" +
 	"\x04Scan\x12\x18.tidemark.v1.ScanRequest\x1a\x19.tidemark.v1.ScanResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\bGetUsage\x12\x1c.tidemark.v1.GetUsageRequest\x1a\x1d.tidemark.v1.GetUsageResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\fGetTimestamp\x12 .tidemark.v1.GetTimestampRequest\x1a!.tidemark.v1.GetTimestampResponse\"\x03\x90\x02\x01\x12C\n" +
@@ -3456,7 +3631,7 @@ func file_api_tidemarkpb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(ErrorCode)(0),               // 0: tidemark.v1.ErrorCode
 	(ReplicaRole)(0),             // 1: tidemark.v1.ReplicaRole
@@ -3478,27 +3653,29 @@ var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(*GetResponse)(nil),          // 17: tidemark.v1.GetResponse
 	(*MultiGetRequest)(nil),      // 18: tidemark.v1.MultiGetRequest
 	(*MultiGetResponse)(nil),     // 19: tidemark.v1.MultiGetResponse
-	(*GetUsageRequest)(nil),      // 20: tidemark.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),     // 21: tidemark.v1.GetUsageResponse
-	(*ScanRequest)(nil),          // 22: tidemark.v1.ScanRequest
-	(*ScanResponse)(nil),         // 23: tidemark.v1.ScanResponse
-	(*ScanPage)(nil),             // 24: tidemark.v1.ScanPage
-	(*GetTimestampRequest)(nil),  // 25: tidemark.v1.GetTimestampRequest
-	(*GetTimestampResponse)(nil), // 26: tidemark.v1.GetTimestampResponse
-	(*Request)(nil),              // 27: tidemark.v1.Request
-	(*Response)(nil),             // 28: tidemark.v1.Response
-	(*GetRouteRequest)(nil),      // 29: tidemark.v1.GetRouteRequest
-	(*GetRouteResponse)(nil),     // 30: tidemark.v1.GetRouteResponse
-	(*RequestBatch)(nil),         // 31: tidemark.v1.RequestBatch
-	(*ResponseBatch)(nil),        // 32: tidemark.v1.ResponseBatch
-	(*Error)(nil),                // 33: tidemark.v1.Error
-	(*ReplicaDescriptor)(nil),    // 34: tidemark.v1.ReplicaDescriptor
-	(*ShardDescriptor)(nil),      // 35: tidemark.v1.ShardDescriptor
-	(*ShardRecovery)(nil),        // 36: tidemark.v1.ShardRecovery
-	(*Route)(nil),                // 37: tidemark.v1.Route
-	(*NodeAddress)(nil),          // 38: tidemark.v1.NodeAddress
-	(*GetRoutesRequest)(nil),     // 39: tidemark.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),    // 40: tidemark.v1.GetRoutesResponse
+	(*MultiScanRequest)(nil),     // 20: tidemark.v1.MultiScanRequest
+	(*MultiScanResponse)(nil),    // 21: tidemark.v1.MultiScanResponse
+	(*GetUsageRequest)(nil),      // 22: tidemark.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),     // 23: tidemark.v1.GetUsageResponse
+	(*ScanRequest)(nil),          // 24: tidemark.v1.ScanRequest
+	(*ScanResponse)(nil),         // 25: tidemark.v1.ScanResponse
+	(*ScanPage)(nil),             // 26: tidemark.v1.ScanPage
+	(*GetTimestampRequest)(nil),  // 27: tidemark.v1.GetTimestampRequest
+	(*GetTimestampResponse)(nil), // 28: tidemark.v1.GetTimestampResponse
+	(*Request)(nil),              // 29: tidemark.v1.Request
+	(*Response)(nil),             // 30: tidemark.v1.Response
+	(*GetRouteRequest)(nil),      // 31: tidemark.v1.GetRouteRequest
+	(*GetRouteResponse)(nil),     // 32: tidemark.v1.GetRouteResponse
+	(*RequestBatch)(nil),         // 33: tidemark.v1.RequestBatch
+	(*ResponseBatch)(nil),        // 34: tidemark.v1.ResponseBatch
+	(*Error)(nil),                // 35: tidemark.v1.Error
+	(*ReplicaDescriptor)(nil),    // 36: tidemark.v1.ReplicaDescriptor
+	(*ShardDescriptor)(nil),      // 37: tidemark.v1.ShardDescriptor
+	(*ShardRecovery)(nil),        // 38: tidemark.v1.ShardRecovery
+	(*Route)(nil),                // 39: tidemark.v1.Route
+	(*NodeAddress)(nil),          // 40: tidemark.v1.NodeAddress
+	(*GetRoutesRequest)(nil),     // 41: tidemark.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),    // 42: tidemark.v1.GetRoutesResponse
 }
 var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
 	6,  // 0: tidemark.v1.Mutation.computation:type_name -> tidemark.v1.Computation
@@ -3517,59 +3694,64 @@ var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
 	4,  // 13: tidemark.v1.PurgeOptions.fence:type_name -> tidemark.v1.Fence
 	15, // 14: tidemark.v1.GetResponse.row:type_name -> tidemark.v1.Row
 	15, // 15: tidemark.v1.MultiGetResponse.rows:type_name -> tidemark.v1.Row
-	2,  // 16: tidemark.v1.GetUsageRequest.span:type_name -> tidemark.v1.Span
-	2,  // 17: tidemark.v1.ScanRequest.span:type_name -> tidemark.v1.Span
-	15, // 18: tidemark.v1.ScanResponse.rows:type_name -> tidemark.v1.Row
-	2,  // 19: tidemark.v1.ScanResponse.remaining_span:type_name -> tidemark.v1.Span
-	2,  // 20: tidemark.v1.ScanPage.remaining_span:type_name -> tidemark.v1.Span
-	2,  // 21: tidemark.v1.GetTimestampRequest.spans:type_name -> tidemark.v1.Span
-	10, // 22: tidemark.v1.Request.write:type_name -> tidemark.v1.WriteRequest
-	16, // 23: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
-	22, // 24: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
-	25, // 25: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
-	29, // 26: tidemark.v1.Request.get_route:type_name -> tidemark.v1.GetRouteRequest
-	18, // 27: tidemark.v1.Request.multi_get:type_name -> tidemark.v1.MultiGetRequest
-	20, // 28: tidemark.v1.Request.get_usage:type_name -> tidemark.v1.GetUsageRequest
-	33, // 29: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
-	14, // 30: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
-	17, // 31: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
-	24, // 32: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
-	26, // 33: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
-	30, // 34: tidemark.v1.Response.get_route:type_name -> tidemark.v1.GetRouteResponse
-	21, // 35: tidemark.v1.Response.get_usage:type_name -> tidemark.v1.GetUsageResponse
-	37, // 36: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
-	27, // 37: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
-	28, // 38: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
-	0,  // 39: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
-	37, // 40: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
-	1,  // 41: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
-	34, // 42: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	36, // 43: tidemark.v1.ShardDescriptor.lineage:type_name -> tidemark.v1.ShardRecovery
-	35, // 44: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 45: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
-	37, // 46: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
-	38, // 47: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
-	10, // 48: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
-	16, // 49: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
-	18, // 50: tidemark.v1.KeyValue.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	22, // 51: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
-	20, // 52: tidemark.v1.KeyValue.GetUsage:input_type -> tidemark.v1.GetUsageRequest
-	25, // 53: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
-	31, // 54: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
-	39, // 55: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
-	14, // 56: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
-	17, // 57: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
-	19, // 58: tidemark.v1.KeyValue.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	23, // 59: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
-	21, // 60: tidemark.v1.KeyValue.GetUsage:output_type -> tidemark.v1.GetUsageResponse
-	26, // 61: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
-	32, // 62: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
-	40, // 63: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
-	56, // [56:64] is the sub-list for method output_type
-	48, // [48:56] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	2,  // 16: tidemark.v1.MultiScanRequest.spans:type_name -> tidemark.v1.Span
+	25, // 17: tidemark.v1.MultiScanResponse.pages:type_name -> tidemark.v1.ScanResponse
+	2,  // 18: tidemark.v1.GetUsageRequest.span:type_name -> tidemark.v1.Span
+	2,  // 19: tidemark.v1.ScanRequest.span:type_name -> tidemark.v1.Span
+	15, // 20: tidemark.v1.ScanResponse.rows:type_name -> tidemark.v1.Row
+	2,  // 21: tidemark.v1.ScanResponse.remaining_span:type_name -> tidemark.v1.Span
+	2,  // 22: tidemark.v1.ScanPage.remaining_span:type_name -> tidemark.v1.Span
+	2,  // 23: tidemark.v1.GetTimestampRequest.spans:type_name -> tidemark.v1.Span
+	10, // 24: tidemark.v1.Request.write:type_name -> tidemark.v1.WriteRequest
+	16, // 25: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
+	24, // 26: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
+	27, // 27: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
+	31, // 28: tidemark.v1.Request.get_route:type_name -> tidemark.v1.GetRouteRequest
+	18, // 29: tidemark.v1.Request.multi_get:type_name -> tidemark.v1.MultiGetRequest
+	22, // 30: tidemark.v1.Request.get_usage:type_name -> tidemark.v1.GetUsageRequest
+	20, // 31: tidemark.v1.Request.multi_scan:type_name -> tidemark.v1.MultiScanRequest
+	35, // 32: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
+	14, // 33: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
+	17, // 34: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
+	26, // 35: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
+	28, // 36: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
+	32, // 37: tidemark.v1.Response.get_route:type_name -> tidemark.v1.GetRouteResponse
+	23, // 38: tidemark.v1.Response.get_usage:type_name -> tidemark.v1.GetUsageResponse
+	39, // 39: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
+	29, // 40: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
+	30, // 41: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
+	0,  // 42: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
+	39, // 43: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
+	1,  // 44: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
+	36, // 45: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	38, // 46: tidemark.v1.ShardDescriptor.lineage:type_name -> tidemark.v1.ShardRecovery
+	37, // 47: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 48: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
+	39, // 49: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
+	40, // 50: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
+	10, // 51: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
+	16, // 52: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
+	18, // 53: tidemark.v1.KeyValue.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	20, // 54: tidemark.v1.KeyValue.MultiScan:input_type -> tidemark.v1.MultiScanRequest
+	24, // 55: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
+	22, // 56: tidemark.v1.KeyValue.GetUsage:input_type -> tidemark.v1.GetUsageRequest
+	27, // 57: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
+	33, // 58: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
+	41, // 59: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
+	14, // 60: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
+	17, // 61: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
+	19, // 62: tidemark.v1.KeyValue.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	21, // 63: tidemark.v1.KeyValue.MultiScan:output_type -> tidemark.v1.MultiScanResponse
+	25, // 64: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
+	23, // 65: tidemark.v1.KeyValue.GetUsage:output_type -> tidemark.v1.GetUsageResponse
+	28, // 66: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
+	34, // 67: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
+	42, // 68: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
+	60, // [60:69] is the sub-list for method output_type
+	51, // [51:60] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_kv_proto_init() }
@@ -3585,7 +3767,7 @@ func file_api_tidemarkpb_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_kv_proto_rawDesc), len(file_api_tidemarkpb_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

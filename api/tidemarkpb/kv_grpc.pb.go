@@ -22,6 +22,7 @@ const (
 	KeyValue_Write_FullMethodName        = "/tidemark.v1.KeyValue/Write"
 	KeyValue_Get_FullMethodName          = "/tidemark.v1.KeyValue/Get"
 	KeyValue_MultiGet_FullMethodName     = "/tidemark.v1.KeyValue/MultiGet"
+	KeyValue_MultiScan_FullMethodName    = "/tidemark.v1.KeyValue/MultiScan"
 	KeyValue_Scan_FullMethodName         = "/tidemark.v1.KeyValue/Scan"
 	KeyValue_GetUsage_FullMethodName     = "/tidemark.v1.KeyValue/GetUsage"
 	KeyValue_GetTimestamp_FullMethodName = "/tidemark.v1.KeyValue/GetTimestamp"
@@ -43,6 +44,8 @@ type KeyValueClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// MultiGet reads up to 1,000 keys on any shards, at one timestamp.
 	MultiGet(ctx context.Context, in *MultiGetRequest, opts ...grpc.CallOption) (*MultiGetResponse, error)
+	// MultiScan reads one page of each of up to 1,000 spans on any shards, at one timestamp.
+	MultiScan(ctx context.Context, in *MultiScanRequest, opts ...grpc.CallOption) (*MultiScanResponse, error)
 	// Scan reads one page of a span.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	// GetUsage estimates the current rows of a span from a sample of each shard.
@@ -89,6 +92,16 @@ func (c *keyValueClient) MultiGet(ctx context.Context, in *MultiGetRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MultiGetResponse)
 	err := c.cc.Invoke(ctx, KeyValue_MultiGet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keyValueClient) MultiScan(ctx context.Context, in *MultiScanRequest, opts ...grpc.CallOption) (*MultiScanResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MultiScanResponse)
+	err := c.cc.Invoke(ctx, KeyValue_MultiScan_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -162,6 +175,8 @@ type KeyValueServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// MultiGet reads up to 1,000 keys on any shards, at one timestamp.
 	MultiGet(context.Context, *MultiGetRequest) (*MultiGetResponse, error)
+	// MultiScan reads one page of each of up to 1,000 spans on any shards, at one timestamp.
+	MultiScan(context.Context, *MultiScanRequest) (*MultiScanResponse, error)
 	// Scan reads one page of a span.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	// GetUsage estimates the current rows of a span from a sample of each shard.
@@ -192,6 +207,9 @@ func (UnimplementedKeyValueServer) Get(context.Context, *GetRequest) (*GetRespon
 }
 func (UnimplementedKeyValueServer) MultiGet(context.Context, *MultiGetRequest) (*MultiGetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method MultiGet not implemented")
+}
+func (UnimplementedKeyValueServer) MultiScan(context.Context, *MultiScanRequest) (*MultiScanResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method MultiScan not implemented")
 }
 func (UnimplementedKeyValueServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
@@ -279,6 +297,24 @@ func _KeyValue_MultiGet_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(KeyValueServer).MultiGet(ctx, req.(*MultiGetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KeyValue_MultiScan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MultiScanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyValueServer).MultiScan(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyValue_MultiScan_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyValueServer).MultiScan(ctx, req.(*MultiScanRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -380,6 +416,10 @@ var KeyValue_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "MultiGet",
 			Handler:    _KeyValue_MultiGet_Handler,
+		},
+		{
+			MethodName: "MultiScan",
+			Handler:    _KeyValue_MultiScan_Handler,
 		},
 		{
 			MethodName: "Scan",

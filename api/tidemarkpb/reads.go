@@ -1,14 +1,17 @@
 package tidemarkpb
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 )
 
-// The limits of a multi-get. MaxMultiGetBytes counts the encoded rows of its response.
+// The limits of a multi-get and a multi-scan. MaxMultiGetBytes counts the encoded rows of either response.
 const (
-	MaxMultiGetKeyCount = 1000
-	MaxMultiGetBytes    = 16 << 20
+	MaxMultiGetKeyCount   = 1000
+	MaxMultiGetBytes      = 16 << 20
+	MaxMultiScanSpanCount = 1000
+	MaxMultiScanRowCount  = 100_000
 )
 
 // Validate returns an INVALID_ARGUMENT error if the multi-get breaks a limit, or nil.
@@ -21,7 +24,26 @@ func (request *MultiGetRequest) Validate() *Error {
 			return validateKey(fmt.Sprintf("keys[%d]", index), key)
 		}
 	}
+	if request.Strict && request.Unordered {
+		return NewInvalidError("strict and unordered are both set, expected at most one")
+	}
 	return validateTimestamp("read_timestamp", request.ReadTimestamp)
+}
+
+// Validate returns an INVALID_ARGUMENT error if the multi-scan breaks a limit, or nil.
+func (request *MultiScanRequest) Validate() *Error {
+	spanCount := len(request.Spans)
+	if spanCount == 0 || spanCount > MaxMultiScanSpanCount {
+		return NewInvalidError("spans has %d elements, expected 1 to %d", spanCount, MaxMultiScanSpanCount)
+	} else if maxLimit := uint32(MaxMultiScanRowCount / spanCount); request.Limit == 0 || request.Limit > maxLimit {
+		return NewInvalidError("limit is %d, expected 1 to %d for %d spans", request.Limit, maxLimit, spanCount)
+	}
+	return cmp.Or(validateSpans("spans", request.Spans), validateTimestamp("read_timestamp", request.ReadTimestamp))
+}
+
+// GetReadTimestamp returns the timestamp that a read names, or zero for a latest read or another operation.
+func (request *Request) GetReadTimestamp() uint64 {
+	return max(request.Get.GetReadTimestamp(), request.Scan.GetReadTimestamp(), request.MultiGet.GetReadTimestamp(), request.MultiScan.GetReadTimestamp())
 }
 
 // GetRowLimit returns the most rows that the page may return or count.

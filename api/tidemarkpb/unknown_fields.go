@@ -33,6 +33,10 @@ func (request *Request) DiscardUnknownFields() {
 	if request.MultiGet != nil {
 		request.MultiGet.unknownFields = nil
 	}
+	if request.MultiScan != nil {
+		request.MultiScan.unknownFields = nil
+		discardUnknownSpanFields(request.MultiScan.Spans...)
+	}
 	if request.GetRoute != nil {
 		request.GetRoute.unknownFields = nil
 	}

@@ -56,6 +56,9 @@ func (request *Request) Validate() *Error {
 	if request.MultiGet != nil {
 		operationCount, failure = operationCount+1, request.MultiGet.Validate()
 	}
+	if request.MultiScan != nil {
+		operationCount, failure = operationCount+1, request.MultiScan.Validate()
+	}
 	if request.GetUsage != nil {
 		operationCount, failure = operationCount+1, request.GetUsage.Span.Validate("span")
 	}
@@ -69,8 +72,8 @@ func (request *Request) Validate() *Error {
 		return failure
 	case request.GetTimestamp != nil:
 		return NewInvalidError("direct is set, but get_timestamp needs several replicas")
-	case request.MultiGet != nil || request.GetUsage != nil:
-		return NewInvalidError("direct is set, but multi_get and get_usage may need several shards")
+	case request.MultiGet != nil || request.MultiScan != nil || request.GetUsage != nil:
+		return NewInvalidError("direct is set, but multi_get, multi_scan and get_usage may need several shards")
 	case request.Write != nil && request.Write.Id == nil:
 		return NewInvalidError("id is unset, but a direct write needs one")
 	case len(request.Write.GetRangeDeletes()) > 0 && request.Write.Cutoff == 0 && request.Write.Purge.GetName() == "" &&

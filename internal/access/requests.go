@@ -141,7 +141,7 @@ func (gate *Gate) ServeDirect(request *pb.Request, respond store.Responder) {
 
 // AuthorizeLocal calls done with the guard under which the node's replica may serve a direct request of user.
 func (gate *Gate) AuthorizeLocal(user string, request *pb.Request, done func(store.Guard, *pb.Error)) {
-	readTimestamp := hlc.Timestamp(max(request.Get.GetReadTimestamp(), request.Scan.GetReadTimestamp(), request.MultiGet.GetReadTimestamp()))
+	readTimestamp := hlc.Timestamp(request.GetReadTimestamp())
 	switch {
 	case IsUnrestricted(user):
 		done(nil, nil)

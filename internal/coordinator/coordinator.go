@@ -85,9 +85,9 @@ type Coordinator struct {
 	ledShards    map[identity.ShardID]*ledShard
 	requestBytes int
 	router       *routing.Router
-	// multiGetBytes is the size of the rows that unfinished multi-gets hold.
-	multiGetBytes int
-	readWindows   readWindows
+	// heldRowBytes is the sum of all heldRows.
+	heldRowBytes int
+	readWindows  readWindows
 	// backoffCount is the number of retries that wait.
 	backoffCount  int
 	voterPolls    voterPollState
@@ -165,7 +165,7 @@ func (coordinator *Coordinator) serve(request *pb.Request, isSystem bool, respon
 	switch {
 	case request.Write != nil:
 		job.forwardWrite(request.Write, finish)
-	case request.Get != nil, request.Scan != nil, request.MultiGet != nil:
+	case request.Get != nil, request.Scan != nil, request.MultiGet != nil, request.MultiScan != nil:
 		job.serveRead(request, maxExpiredReadCount, finish)
 	case request.GetUsage != nil:
 		job.serveUsage(request.GetUsage, finish)

@@ -12,14 +12,6 @@ import (
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
-// maxSmallMultiGetBytes is what a multi-get may hold whatever getMultiGetLimit says.
-const maxSmallMultiGetBytes = 32 << 10
-
-// getMultiGetLimit returns the limit of multiGetBytes: an eighth of the store's memory, within one and four largest results.
-func (coordinator *Coordinator) getMultiGetLimit() int {
-	return int(min(max(8*coordinator.options.Store.GetBudgets().ReadResultBytes, pb.MaxMultiGetBytes), 4*pb.MaxMultiGetBytes))
-}
-
 // sortedKeys is a keySet of distinct keys.
 type sortedKeys [][]byte
 
@@ -36,7 +28,7 @@ func (keys sortedKeys) findFirstKey(region keyspan.Span) (key []byte, isFound bo
 	return nil, false
 }
 
-// multiGet joins the pages of the keys' shards, all at one timestamp.
+// multiGet joins the pages of the keys' shards, all at one timestamp unless it is unordered.
 type multiGet struct {
 	job      *job
 	keys     sortedKeys
@@ -46,7 +38,9 @@ type multiGet struct {
 	pages         [][]byte
 	readTimestamp uint64
 	rowCount      uint32
-	byteCount     int
+	held          heldRows
+	// isUnordered makes each page a latest read. readTimestamp is then the highest of theirs.
+	isUnordered bool
 }
 
 func (job *job) serveMultiGet(request *pb.MultiGetRequest, respond Responder) {
@@ -54,12 +48,13 @@ func (job *job) serveMultiGet(request *pb.MultiGetRequest, respond Responder) {
 	slices.SortFunc(keys, bytes.Compare)
 	keys = slices.CompactFunc(keys, bytes.Equal)
 	get := &multiGet{job: job, keys: keys, pages: make([][]byte, len(keys)), readTimestamp: request.ReadTimestamp, isStrict: request.Strict}
+	get.held.coordinator, get.isUnordered = job.coordinator, request.Unordered && request.ReadTimestamp == 0
 	get.respond = func(response *pb.Response) {
-		job.coordinator.multiGetBytes -= get.byteCount
+		get.held.releaseRows()
 		get.pages = nil // Unanswered attempts still refer to get.
 		respond(response)
 	}
-	if hull := shard.GetKeyHull(keys); get.readTimestamp == 0 {
+	if hull := shard.GetKeyHull(keys); get.readTimestamp == 0 && !get.isUnordered {
 		get.readLatest(hull)
 	} else {
 		get.readSpan(hull)
@@ -114,30 +109,27 @@ func (get *multiGet) continueAfterPage(hull keyspan.Span, response *coordinatorp
 
 func (get *multiGet) readSpan(span keyspan.Span) {
 	read := partitionedRead{job: get.job, keys: get.keys, buildRequest: get.buildRequest, addResult: get.addPage}
+	if get.isUnordered {
+		read.maxActiveCount = maxConcurrentReads
+	}
 	read.readSpan(span, get.respond, get.sendResponse)
 }
 
 func (get *multiGet) buildRequest(part keyspan.Span) *pb.Request {
 	start, end := get.keys.findIndexes(part)
-	return &pb.Request{Direct: true, MultiGet: &pb.MultiGetRequest{Keys: get.keys[start:end], ReadTimestamp: get.readTimestamp}}
+	request := &pb.MultiGetRequest{Keys: get.keys[start:end]}
+	if !get.isUnordered {
+		request.ReadTimestamp = get.readTimestamp
+	}
+	return &pb.Request{Direct: true, MultiGet: request}
 }
 
 func (get *multiGet) addPage(part keyspan.Span, response *coordinatorpb.ShardResponse) *pb.Error {
 	page := response.Response.Scan
 	start, _ := get.keys.findIndexes(part)
-	get.pages[start], get.readTimestamp = page.EncodedRows, page.ReadTimestamp
+	get.pages[start], get.readTimestamp = page.EncodedRows, max(get.readTimestamp, page.ReadTimestamp)
 	get.rowCount += page.RowCount
-	coordinator := get.job.coordinator
-	coordinator.multiGetBytes += len(page.EncodedRows)
-	if get.byteCount += len(page.EncodedRows); get.byteCount > pb.MaxMultiGetBytes {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"the rows of keys have at least %d bytes, above the limit of %d; request fewer keys", get.byteCount, pb.MaxMultiGetBytes)
-	}
-	if limitBytes := coordinator.getMultiGetLimit(); get.byteCount > maxSmallMultiGetBytes && coordinator.multiGetBytes > limitBytes {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the multi-gets on node %d hold %d bytes, above the limit of %d",
-			coordinator.options.NodeID, coordinator.multiGetBytes, limitBytes)
-	}
-	return nil
+	return get.held.addRows(len(page.EncodedRows), "keys", "request fewer keys")
 }
 
 func (get *multiGet) sendResponse() {

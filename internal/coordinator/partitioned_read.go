@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"cmp"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -15,6 +17,8 @@ const maxConcurrentParts = 16
 type partitionedRead struct {
 	job  *job
 	keys keySet
+	// maxActiveCount replaces maxConcurrentParts, unless it is zero.
+	maxActiveCount int
 	// buildRequest returns a direct request for part, which starts at one of keys.
 	buildRequest func(part keyspan.Span) *pb.Request
 	// addResult takes a successful response. An error ends the read.
@@ -32,7 +36,8 @@ func (read *partitionedRead) readSpan(span keyspan.Span, respond Responder, done
 		done()
 	}
 	(&fanOut{
-		job: read.job, keys: read.keys, regions: []keyspan.Span{span}, visit: read.readPart, maxActiveCount: maxConcurrentParts, done: finish,
+		job: read.job, keys: read.keys, regions: []keyspan.Span{span}, visit: read.readPart,
+		maxActiveCount: cmp.Or(read.maxActiveCount, maxConcurrentParts), done: finish,
 	}).advance()
 }
 

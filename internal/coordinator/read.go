@@ -91,13 +91,13 @@ func (job *job) makeFanOutHandler(respond Responder, done func(highest hlc.Times
 	}
 }
 
-// serveRead serves a get, scan or multi-get. A latest read whose timestamp leaves the history before it has read its rows,
+// serveRead serves a get, scan, multi-get or multi-scan. A latest read whose timestamp leaves the history before it has read its rows,
 // as after a long stall, starts again up to retryCount times.
 func (job *job) serveRead(request *pb.Request, retryCount int, respond Responder) {
 	attempt := *job
 	finish := func(response *pb.Response) {
 		switch {
-		case response.Error.GetCode() != pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD || getReadTimestamp(request) != 0:
+		case response.Error.GetCode() != pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD || request.GetReadTimestamp() != 0:
 			respond(response)
 		case retryCount > 0:
 			job.serveRead(request, retryCount-1, respond)
@@ -111,14 +111,11 @@ func (job *job) serveRead(request *pb.Request, retryCount int, respond Responder
 		attempt.serveGet(request.Get, finish)
 	case request.Scan != nil:
 		attempt.serveScan(request.Scan, finish)
+	case request.MultiScan != nil:
+		attempt.serveMultiScan(request.MultiScan, finish)
 	default:
 		attempt.serveMultiGet(request.MultiGet, finish)
 	}
-}
-
-// getReadTimestamp returns that of a get, multi-get or scan, or zero for a latest read.
-func getReadTimestamp(request *pb.Request) hlc.Timestamp {
-	return hlc.Timestamp(max(request.Get.GetReadTimestamp(), request.Scan.GetReadTimestamp(), request.MultiGet.GetReadTimestamp()))
 }
 
 func (job *job) serveGet(get *pb.GetRequest, respond Responder) {

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
 )
@@ -24,7 +25,7 @@ func (call *shardCall) getStallLimit() time.Duration {
 // limitStall returns the responder of the handler's read, or nil if it has refused the read. Only the first response reaches respond.
 func (handler *shardHandler) limitStall(respond Responder) Responder {
 	options, limit := &handler.coordinator.options, time.Duration(handler.request.MaxStallNanoseconds)
-	span, timestamp := getReadSpan(handler.request.Request), getReadTimestamp(handler.request.Request)
+	span, timestamp := getReadSpan(handler.request.Request), hlc.Timestamp(handler.request.Request.GetReadTimestamp())
 	var timer env.Timer
 	var checkStall func()
 	checkStall = func() {

@@ -113,15 +113,22 @@ func (enforcer *Enforcer) chargeRequest(request *pb.Request, respond func(*pb.Re
 	for _, charged := range charges.buckets {
 		enforcer.chargeRows(charged, charges.rowCounts[charged])
 	}
-	if request.Scan == nil || len(charges.buckets) == 0 {
+	if request.Scan == nil && request.MultiScan == nil || len(charges.buckets) == 0 {
 		return respond
 	}
+	// The limits of a multi-scan share its rows as they shared the estimate.
+	spanCount := int64(max(len(request.MultiScan.GetSpans()), 1))
+	estimatedCount := cmp.Or(spanCount*int64(request.MultiScan.GetLimit()), charges.rowCounts[charges.buckets[0]])
 	return func(response *pb.Response) {
-		charged, rowCount := charges.buckets[0], int64(0)
+		var rowCount int64
 		if response.Error == nil {
-			rowCount = max(int64(response.Scan.GetRowCount()), 1)
+			rowCount = max(int64(response.Scan.GetRowCount()), spanCount)
 		}
-		enforcer.options.Loop.Post(func() { enforcer.chargeRows(charged, rowCount-charges.rowCounts[charged]) })
+		enforcer.options.Loop.Post(func() {
+			for _, charged := range charges.buckets {
+				enforcer.chargeRows(charged, charges.rowCounts[charged]*rowCount/estimatedCount-charges.rowCounts[charged])
+			}
+		})
 		respond(response)
 	}
 }
@@ -132,14 +139,14 @@ func (enforcer *Enforcer) limitPage(scan *pb.ScanRequest) {
 	if scan.Limit == 0 && scan.CountOnly {
 		rowCount = math.MaxUint32
 	}
-	if found := enforcer.findScanBucket(scan); found != nil && found.rowsPerSecond < float64(rowCount) {
+	if found := enforcer.findSpanBucket(scan.Span); found != nil && found.rowsPerSecond < float64(rowCount) {
 		scan.Limit = max(uint32(found.rowsPerSecond), 1)
 	}
 }
 
-// findScanBucket returns the bucket whose span contains that of scan, or nil.
-func (enforcer *Enforcer) findScanBucket(scan *pb.ScanRequest) *bucket {
-	span := scan.Span.GetKeySpan()
+// findSpanBucket returns the bucket whose span contains scanned, or nil.
+func (enforcer *Enforcer) findSpanBucket(scanned *pb.Span) *bucket {
+	span := scanned.GetKeySpan()
 	if found := enforcer.findBucket(span.Start); found != nil && found.span.ContainsSpan(span) {
 		return found
 	}
@@ -174,12 +181,16 @@ func (enforcer *Enforcer) listCharges(request *pb.Request) (charges chargeList) 
 		for _, key := range request.MultiGet.Keys {
 			charges.addRows(enforcer.findBucket(key), 1)
 		}
+	case request.MultiScan != nil:
+		for _, span := range request.MultiScan.Spans {
+			charges.addRows(enforcer.findSpanBucket(span), int64(request.MultiScan.Limit))
+		}
 	case request.Scan != nil:
 		rowCount := int64(request.Scan.Limit)
 		if rowCount == 0 || rowCount > maxEstimatedRowCount {
 			rowCount = maxEstimatedRowCount
 		}
-		charges.addRows(enforcer.findScanBucket(request.Scan), rowCount)
+		charges.addRows(enforcer.findSpanBucket(request.Scan.Span), rowCount)
 	case request.Write != nil && !request.Write.Purge.GetClaimsOnly():
 		for _, mutation := range request.Write.Mutations {
 			if !mutation.Delete || !request.Write.IsPurge() { // No limit delays an erasure.

@@ -18,6 +18,7 @@ const (
 	OperationGet
 	OperationScan
 	OperationGetTimestamp
+	// OperationMultiGet is also that of a multi-scan.
 	OperationMultiGet
 	OperationGetUsage
 )
@@ -55,7 +56,7 @@ func MakeCall(request *pb.Request, span keyspan.Span) Call {
 		call.Operation, call.ReplicaNode, call.IsReverse = OperationScan, identity.NodeID(request.Scan.ReplicaNodeId), request.Scan.Reverse
 	case request.GetTimestamp != nil:
 		call.Operation = OperationGetTimestamp
-	case request.MultiGet != nil:
+	case request.MultiGet != nil, request.MultiScan != nil:
 		call.Operation = OperationMultiGet
 	case request.GetUsage != nil:
 		call.Operation = OperationGetUsage

@@ -126,6 +126,11 @@ func (policy *Policy) AuthorizeRequest(user string, request *pb.Request) *pb.Err
 			return newKeyDenial(user, "read", key)
 		}
 	}
+	for _, span := range request.MultiScan.GetSpans() {
+		if !granted.read.containsSpan(span.GetKeySpan()) {
+			return newSpanDenial(user, "read", span.GetKeySpan())
+		}
+	}
 	if usage := request.GetUsage; usage != nil && !granted.read.containsSpan(usage.Span.GetKeySpan()) {
 		return newSpanDenial(user, "read", usage.Span.GetKeySpan())
 	}

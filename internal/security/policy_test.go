@@ -45,6 +45,8 @@ func TestRequestsNeedPermissionOnEveryKey(t *testing.T) {
 		"get at the end":              {&pb.Request{Get: &pb.GetRequest{Key: []byte("d")}}, false},
 		"whole scan":                  {&pb.Request{Scan: &pb.ScanRequest{Span: makeSpans("b", "d")[0]}}, true},
 		"unbounded scan":              {&pb.Request{Scan: &pb.ScanRequest{Span: makeSpans("b", "")[0]}}, false},
+		"multi-scan":                  {&pb.Request{MultiScan: &pb.MultiScanRequest{Spans: makeSpans("b", "d")}}, true},
+		"foreign multi-scan":          {&pb.Request{MultiScan: &pb.MultiScanRequest{Spans: append(makeSpans("b", "c"), makeSpans("c", "e")...)}}, false},
 		"batch":                       {makeWrite("", "c", "e"), true},
 		"batch with a foreign key":    {makeWrite("", "c", "b"), false},
 		"readable precondition":       {makeWrite("b", "e"), true},

@@ -85,7 +85,7 @@ func listOppositeChanges() [][2]changeCall {
 }
 
 func TestEveryChangingMethodHasAFence(t *testing.T) {
-	readOnly := regexp.MustCompile(`^(Get|MultiGet|List|Check|Scan|Verify|Watch|WaitFor|Probe)`)
+	readOnly := regexp.MustCompile(`^(Get|MultiGet|MultiScan|List|Check|Scan|Verify|Watch|WaitFor|Probe)`)
 	// No later call reverses these. The writes of a stream are those of Write. A load is ordered by its as-of time.
 	// A merge names its source, whose ID no split creates again.
 	irreversible := []string{

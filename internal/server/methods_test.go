@@ -48,7 +48,7 @@ func TestEveryDefinedMethodIsRegistered(t *testing.T) {
 		return true
 	})
 	require.ElementsMatch(t, expected, slices.Collect(maps.Keys(registered)))
-	readOnlyName := regexp.MustCompile(`^/grpc\.|/(Get|MultiGet|List|Check|Scan|Verify|Watch|WaitFor)\w*$`)
+	readOnlyName := regexp.MustCompile(`^/grpc\.|/(Get|MultiGet|MultiScan|List|Check|Scan|Verify|Watch|WaitFor)\w*$`)
 	for name, method := range registered {
 		assert.Positive(t, method.MaxRequestBytes, name)
 		assert.Equal(t, readOnlyName.MatchString(name), method.IsRead, "idempotency_level of %s", name)

@@ -68,7 +68,7 @@ func (cluster *cluster) startRandomCall() {
 	}
 	client := drawElement(cluster.random, cluster.clients...)
 	if cluster.random.IntN(10) == 0 {
-		client.runMultiGet(cluster.drawMultiGet())
+		client.runMultiRead(cluster.drawMultiGet())
 	}
 	if cluster.random.IntN(5) < 2 {
 		client.runRead(cluster.drawRead(), func(failure *pb.Error) {

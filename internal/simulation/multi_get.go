@@ -25,6 +25,16 @@ func (cluster *cluster) drawMultiGet() *pb.MultiGetRequest {
 	return request
 }
 
+// runMultiRead makes request, or a multi-scan of its keys. The number of earlier writes selects the form.
+// An unordered multi-get has no timestamp for each key, which the checker needs.
+func (client *client) runMultiRead(request *pb.MultiGetRequest) {
+	if form := len(client.cluster.history.writes) % 8; form < 3 && !request.Strict {
+		client.runMultiScan(request, form == 0)
+	} else {
+		client.runMultiGet(request)
+	}
+}
+
 // runMultiGet makes one multi-get, and records it as a read of each key at the response's timestamp.
 func (client *client) runMultiGet(request *pb.MultiGetRequest) {
 	cluster, history := client.cluster, &client.cluster.history

@@ -13,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/access"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -75,6 +76,7 @@ func (scenario *scenario) listUserRequests(user string, firstSequence, timestamp
 		{Write: rangeDelete},
 		{Scan: &pb.ScanRequest{Span: makeKeySpan(1, 9)}},
 		{MultiGet: &pb.MultiGetRequest{Keys: [][]byte{key}, ReadTimestamp: timestamp}},
+		{MultiScan: &pb.MultiScanRequest{Spans: []*pb.Span{pb.NewSpan(keyspan.FromKey(key))}, Limit: 1, ReadTimestamp: timestamp}},
 		{GetUsage: &pb.GetUsageRequest{Span: span}},
 		{GetTimestamp: &pb.GetTimestampRequest{Spans: []*pb.Span{span}}},
 	}

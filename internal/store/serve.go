@@ -86,7 +86,7 @@ func getRoutingKey(request *pb.Request) []byte {
 func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request *pb.Request, guard Guard, respond Responder) {
 	target, failure := store.getReplica(id, local)
 	parameter := "read_timestamp"
-	timestamp := hlc.Timestamp(max(request.Get.GetReadTimestamp(), request.Scan.GetReadTimestamp(), request.MultiGet.GetReadTimestamp()))
+	timestamp := hlc.Timestamp(request.GetReadTimestamp())
 	if request.Write != nil {
 		parameter, timestamp = "cutoff", hlc.Timestamp(request.Write.Cutoff)
 	}

@@ -35,3 +35,16 @@ def test_keys_count_and_usage_describe_the_same_rows(client: Client) -> None:
     assert (usage.row_count, usage.byte_count) == pytest.approx((2500, 2_500_000), rel=0.1)
     client.delete(keys[0])
     assert (client.count_rows(span), client.count_rows(span, read_timestamp=timestamp)) == (2499, 2500)
+
+
+@pytest.mark.parametrize("unordered", [False, True])
+def test_multi_scan_returns_a_page_for_each_span(client: Client, unordered: bool) -> None:
+    client.write(Batch().put(b"a-pages/1", b"a").put(b"a-pages/2", b"b").put(b"z-pages/1", b"c"))
+    spans = [Span.from_prefix(prefix) for prefix in (b"z-pages/", b"m-pages/", b"a-pages/")]
+    pages = client.multi_scan(spans, limit=1, reverse=True, unordered=unordered)
+    assert [[row.value for row in page.rows] for page in pages] == [[b"c"], [], [b"b"]]
+    assert pages[1].remaining_span is None and pages[2].remaining_span is not None
+    assert [row.value for row in client.scan(pages[2].remaining_span, read_timestamp=pages[2].read_timestamp)] == [b"a"]
+    assert [row and row.value for row in client.multi_get([b"z-pages/1", b"a-pages/1"], unordered=unordered).rows] == [b"c", b"a"]
+    with pytest.raises(InvalidArgumentError, match="spans has 0 elements"):
+        client.multi_scan([], limit=1)

@@ -17,7 +17,17 @@ import { Holds } from "./holds";
 import { methods } from "./methods";
 import { Receipts } from "./receipts";
 import { Retention } from "./retention";
-import { DEFAULT_PAGE_ROW_COUNT, type MultiGetOptions, type Page, type ReadOptions, type Row, Scan, type ScanOptions } from "./scan";
+import {
+  DEFAULT_PAGE_ROW_COUNT,
+  type MultiGetOptions,
+  type MultiScanOptions,
+  type Page,
+  type ReadOptions,
+  type Row,
+  Scan,
+  type ScanOptions,
+  scanSpans,
+} from "./scan";
 import { Seals } from "./seals";
 import { decodeSpan, encodeKey, encodeSpan, type Key, type Span } from "./span";
 import type { Credentials } from "./tls";
@@ -172,7 +182,7 @@ export class Client {
 
   /** Reads 1 to 1,000 keys with up to 16 MiB at one timestamp. rows has an element for each key, which is undefined if it is absent. */
   async multiGet(keys: readonly Key[], options: MultiGetOptions = {}): Promise<{ rows: (Row | undefined)[]; readTimestamp: bigint }> {
-    checkOptions(options, "readTimestamp", "strict");
+    checkOptions(options, "readTimestamp", "strict", "unordered");
     if (!Array.isArray(keys)) {
       throw createArgumentError(`keys has the type ${typeof keys}, expected an array of keys`);
     }
@@ -182,11 +192,17 @@ export class Client {
       keys: Array.from(keys, (key, index) => encodeKey(`keys[${index}]`, key)),
       readTimestamp: encodeOptionalTimestamp("readTimestamp", options.readTimestamp),
       strict: checkFlag("strict", options.strict),
+      unordered: checkFlag("unordered", options.unordered),
     };
     const { rows, readTimestamp } = await this.connection.readMessage(methods.multiGet, request, binding);
     binding.observeTimestamp(readTimestamp);
     const rowsByKey = new Map(rows.map((row) => [row.key.toString("latin1"), row]));
     return { rows: request.keys.map((key) => rowsByKey.get(key.toString("latin1"))), readTimestamp };
+  }
+
+  /** Returns a page of up to limit rows for each of 1 to 1,000 spans, at one timestamp. All pages may have 100,000 rows and 16 MiB. */
+  multiScan(spans: readonly Span[], options: MultiScanOptions): Promise<Page[]> {
+    return scanSpans(this.connection, spans, options);
   }
 
   /** Yields the rows of span at one timestamp, reading a page at a time. */

@@ -34,6 +34,10 @@ function overlapsRequest({ start, end }: kv.Span, path: string, request: unknown
   if (path === methods.getTimestamp.path) {
     return (request as kv.GetTimestampRequest).spans.some(overlapsSpan);
   }
+  if (path === methods.multiScan.path) {
+    const { spans, readTimestamp } = request as kv.MultiScanRequest;
+    return !readTimestamp && spans.some(overlapsSpan);
+  }
   const { key, keys, span, readTimestamp } = request as Partial<kv.GetRequest & kv.MultiGetRequest & kv.ScanRequest>;
   return READ_PATHS.includes(path) && !readTimestamp && (span ? overlapsSpan(span) : (key ? [key] : (keys ?? [])).some(containsKey));
 }

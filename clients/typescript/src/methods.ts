@@ -23,6 +23,7 @@ export const methods = {
   write: defineMethod("KeyValue/Write", kv.WriteRequest, kv.WriteResponse),
   get: defineMethod("KeyValue/Get", kv.GetRequest, kv.GetResponse),
   multiGet: defineMethod("KeyValue/MultiGet", kv.MultiGetRequest, kv.MultiGetResponse),
+  multiScan: defineMethod("KeyValue/MultiScan", kv.MultiScanRequest, kv.MultiScanResponse),
   scan: defineMethod("KeyValue/Scan", kv.ScanRequest, kv.ScanResponse),
   getUsage: defineMethod("KeyValue/GetUsage", kv.GetUsageRequest, kv.GetUsageResponse),
   getTimestamp: defineMethod("KeyValue/GetTimestamp", kv.GetTimestampRequest, kv.GetTimestampResponse),

@@ -1,6 +1,7 @@
 import { checkCount, checkFlag, checkOptions, encodeOptionalTimestamp, type Timestamp } from "./arguments";
 import type { Binding } from "./binding";
 import type { Connection } from "./connection";
+import { createArgumentError } from "./errors";
 import type * as kv from "./generated/api/tidemarkpb/kv";
 import { methods } from "./methods";
 import { decodeSpan, encodeSpan, type Span } from "./span";
@@ -30,12 +31,24 @@ export interface ReadOptions {
   readTimestamp?: Timestamp | undefined;
 }
 
-export interface MultiGetOptions extends ReadOptions {
+interface StrictReadOptions extends ReadOptions {
   /** A latest read of several shards returns the rows of one instant, and times out if they keep changing. */
   strict?: boolean | undefined;
 }
 
-export interface ScanOptions extends MultiGetOptions {
+interface MultiReadOptions extends ReadOptions {
+  /** Each key or span is a separate latest read. That takes the time of one read, but can return only a part of a batch. */
+  unordered?: boolean | undefined;
+}
+
+export interface MultiGetOptions extends StrictReadOptions, MultiReadOptions {}
+
+export interface MultiScanOptions extends MultiReadOptions, Pick<ScanOptions, "reverse" | "keysOnly"> {
+  /** The most rows of each span. */
+  limit: number;
+}
+
+export interface ScanOptions extends StrictReadOptions {
   /** The most rows to return. */
   limit?: number | undefined;
   reverse?: boolean | undefined;
@@ -43,6 +56,30 @@ export interface ScanOptions extends MultiGetOptions {
   keysOnly?: boolean | undefined;
   /** Only the rows with a higher timestamp. */
   writtenAfter?: Timestamp | undefined;
+}
+
+/** Returns one page of each span. */
+export async function scanSpans(connection: Connection, spans: readonly Span[], options: MultiScanOptions): Promise<Page[]> {
+  checkOptions(options, "readTimestamp", "limit", "reverse", "keysOnly", "unordered");
+  if (!Array.isArray(spans)) {
+    throw createArgumentError(`spans has the type ${typeof spans}, expected an array of spans`);
+  }
+  const { binding } = connection;
+  const request = {
+    spans: Array.from(spans, (span) => encodeSpan(span)),
+    readTimestamp: encodeOptionalTimestamp("readTimestamp", options.readTimestamp),
+    limit: checkCount("limit", options.limit, 2 ** 32 - 1),
+    reverse: checkFlag("reverse", options.reverse),
+    keysOnly: checkFlag("keysOnly", options.keysOnly),
+    unordered: checkFlag("unordered", options.unordered),
+  };
+  const response = await connection.readMessage(methods.multiScan, request, binding);
+  binding.observeTimestamp(response.readTimestamp);
+  return response.pages.map(({ rows, readTimestamp, remainingSpan }) => ({
+    rows,
+    readTimestamp,
+    remainingSpan: remainingSpan && decodeSpan(remainingSpan),
+  }));
 }
 
 /** The progress of a scan, which reads one cluster at one timestamp. */

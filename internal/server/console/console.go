@@ -213,7 +213,7 @@ func describeCluster(cluster, previous *pb.ClusterStatus, elapsed time.Duration)
 	}
 	state.HotShards = listHotShards(cluster, previous, elapsed)
 	writeCount, writeP99 := summarizeLatency(increases, metrics.OperationWrite, metrics.OperationRangeDelete)
-	readCount, readP99 := summarizeLatency(increases, metrics.OperationGet, metrics.OperationMultiGet, metrics.OperationScan)
+	readCount, readP99 := summarizeLatency(increases, metrics.OperationGet, metrics.OperationMultiGet, metrics.OperationScan, metrics.OperationMultiScan)
 	return state, chartPoint{WriteRate: writeCount / elapsed.Seconds(), ReadRate: readCount / elapsed.Seconds(),
 		WriteP99Seconds: writeP99, ReadP99Seconds: readP99}
 }

@@ -44,7 +44,8 @@ func (server *Server) admitRequest(caller guard.Caller, request *pb.Request, res
 	if reservedBytes != 0 {
 		return reservedBytes, nil
 	}
-	byteCount := guard.GetRequestBytes(request.SizeVT(), len(write.GetMutations())+len(write.GetRangeDeletes())+len(request.GetTimestamp.GetSpans()))
+	spanCount := len(write.GetRangeDeletes()) + len(request.GetTimestamp.GetSpans()) + len(request.MultiScan.GetSpans())
+	byteCount := guard.GetRequestBytes(request.SizeVT(), len(write.GetMutations())+spanCount)
 	if budget := server.Budgets.GetRequestBudget(byteCount); !budget.TryAcquire(byteCount) {
 		return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"the requests in flight on this node reach its limit of %d bytes", budget.Limit)

@@ -27,6 +27,10 @@ var keyValueMethods = guard.Methods{
 		Level: security.LevelUser, MaxRequestBytes: guard.LargeRequestBytes, MaxUserCallCount: guard.AdmittedPerRequest,
 		ValidatesOwnText: true,
 	},
+	pb.KeyValue_MultiScan_FullMethodName: {
+		Level: security.LevelUser, MaxRequestBytes: guard.LargeRequestBytes, MaxUserCallCount: guard.AdmittedPerRequest,
+		ValidatesOwnText: true,
+	},
 	pb.KeyValue_Scan_FullMethodName: {
 		Level: security.LevelUser, MaxRequestBytes: guard.LargeRequestBytes, MaxUserCallCount: guard.AdmittedPerRequest,
 		ValidatesOwnText: true,
@@ -88,6 +92,16 @@ func (service *keyValueService) MultiGet(ctx context.Context, request *pb.MultiG
 		return nil, err
 	}
 	result := &pb.MultiGetResponse{ReadTimestamp: response.Scan.ReadTimestamp}
+	result.ProtoReflect().SetUnknown(response.Scan.EncodedRows) // As in Scan.
+	return result, nil
+}
+
+func (service *keyValueService) MultiScan(ctx context.Context, request *pb.MultiScanRequest) (*pb.MultiScanResponse, error) {
+	response, err := service.serveUnary(ctx, &pb.Request{MultiScan: request})
+	if err != nil {
+		return nil, err
+	}
+	result := &pb.MultiScanResponse{ReadTimestamp: response.Scan.ReadTimestamp}
 	result.ProtoReflect().SetUnknown(response.Scan.EncodedRows) // As in Scan.
 	return result, nil
 }

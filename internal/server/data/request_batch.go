@@ -14,7 +14,7 @@ import (
 const (
 	requestsField                                                                = 1
 	requestTagField, requestGetField, requestScanField, requestGetTimestampField = 1, 4, 5, 6
-	requestMultiGetField, requestGetUsageField                                   = 9, 10
+	requestMultiGetField, requestGetUsageField, requestMultiScanField            = 9, 10, 11
 	tagWriteRequest                                                              = 3<<3 | byte(protowire.BytesType)
 	tagGetRequest                                                                = requestGetField<<3 | byte(protowire.BytesType)
 	tagScanRequest                                                               = requestScanField<<3 | byte(protowire.BytesType)
@@ -82,6 +82,8 @@ func decodeEnvelope(message []byte) (tag uint64, kind metrics.Operation, err err
 			kind = metrics.OperationGetTimestamp
 		case requestMultiGetField:
 			kind = metrics.OperationMultiGet
+		case requestMultiScanField:
+			kind = metrics.OperationMultiScan
 		case requestGetUsageField:
 			kind = metrics.OperationGetUsage
 		}

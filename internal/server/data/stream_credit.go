@@ -29,7 +29,8 @@ type scanQueue struct {
 
 func isLongScan(request *pb.Request) bool {
 	return request.Scan != nil && (request.Scan.Limit == 0 || request.Scan.Limit > maxShortScanRows) ||
-		len(request.MultiGet.GetKeys()) > maxShortScanRows
+		len(request.MultiGet.GetKeys()) > maxShortScanRows ||
+		len(request.MultiScan.GetSpans())*int(request.MultiScan.GetLimit()) > maxShortScanRows
 }
 
 // getCreditBytes is safe for concurrent use.

@@ -33,11 +33,14 @@ const (
 	operationGetRoute
 	OperationMultiGet
 	OperationGetUsage
+	OperationMultiScan
 	operationCount
 )
 
 // OperationNames holds the label value of each Operation.
-var OperationNames = [operationCount]string{"write", "range_delete", "get", "scan", "get_timestamp", "get_route", "multi_get", "get_usage"}
+var OperationNames = [operationCount]string{
+	"write", "range_delete", "get", "scan", "get_timestamp", "get_route", "multi_get", "get_usage", "multi_scan",
+}
 
 // DurationBounds are the upper bounds of the latency histogram, in seconds.
 var DurationBounds = []float64{0.00025, 0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10}
@@ -55,6 +58,8 @@ func GetOperation(request *pb.Request) Operation {
 		return operationGetRoute
 	case request.MultiGet != nil:
 		return OperationMultiGet
+	case request.MultiScan != nil:
+		return OperationMultiScan
 	case request.GetUsage != nil:
 		return OperationGetUsage
 	case len(request.Write.GetRangeDeletes()) > 0:
@@ -138,6 +143,7 @@ func GetUnaryOperation(request proto.Message) Operation {
 	var labelled pb.Request
 	labelled.Get, _ = request.(*pb.GetRequest)
 	labelled.MultiGet, _ = request.(*pb.MultiGetRequest)
+	labelled.MultiScan, _ = request.(*pb.MultiScanRequest)
 	labelled.Scan, _ = request.(*pb.ScanRequest)
 	labelled.GetTimestamp, _ = request.(*pb.GetTimestampRequest)
 	return GetOperation(&labelled)

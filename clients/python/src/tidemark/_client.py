@@ -235,10 +235,12 @@ class Client:
         row = self.get(key, read_timestamp=read_timestamp)
         return Counter() if row is None else Counter.from_value(row.value)
 
-    def multi_get(self, keys: Iterable[Key], *, read_timestamp: int | datetime | None = None, strict: bool = False) -> MultiGetResult:
+    def multi_get(
+        self, keys: Iterable[Key], *, read_timestamp: int | datetime | None = None, strict: bool = False, unordered: bool = False
+    ) -> MultiGetResult:
         """Read 1 to 1,000 keys on any shards, at one timestamp. Their rows may have up to 16 MiB.
 
-        keys cannot be a tuple, because that is one key. strict is as in scan_page.
+        keys cannot be a tuple, because that is one key. strict is as in scan_page, and unordered as in multi_scan.
         """
         if isinstance(keys, tuple | bytes | str) or not isinstance(keys, Iterable):
             raise InvalidArgumentError(f"keys has the type {type(keys).__name__}, expected a list of keys")
@@ -248,10 +250,39 @@ class Client:
         if (key_bytes := max(map(len, encoded_keys))) > _MAX_KEY_BYTES:
             raise InvalidArgumentError(f"an element of keys has {key_bytes} bytes, above the limit of {_MAX_KEY_BYTES}")
         request = kv_pb2.MultiGetRequest(keys=encoded_keys, read_timestamp=_encode_optional_timestamp("read_timestamp", read_timestamp))
-        request.strict = check_type("strict", strict, bool)
+        request.strict, request.unordered = check_type("strict", strict, bool), check_type("unordered", unordered, bool)
         response = self._read_message("KeyValue/MultiGet", request, kv_pb2.MultiGetResponse)
         rows_by_key = {row.key: row for row in decode_rows(response.rows)}
         return MultiGetResult([rows_by_key.get(key) for key in encoded_keys], response.read_timestamp)
+
+    def multi_scan(
+        self,
+        spans: Iterable[Span],
+        *,
+        limit: int,
+        reverse: bool = False,
+        keys_only: bool = False,
+        read_timestamp: int | datetime | None = None,
+        unordered: bool = False,
+    ) -> list[Page]:
+        """Return a page of up to limit rows for each of 1 to 1,000 spans, at one timestamp. All pages may have 100,000 rows and 16 MiB.
+
+        With unordered, each span is a separate latest read. That takes the time of one read, but can return only a part of a batch.
+        """
+        if not isinstance(spans, Iterable):
+            raise InvalidArgumentError(f"spans has the type {type(spans).__name__}, expected a list of spans")
+        request = kv_pb2.MultiScanRequest(
+            spans=[encode_span(span) for span in spans],
+            limit=check_positive_integer("limit", limit, 32),
+            reverse=check_type("reverse", reverse, bool),
+            keys_only=check_type("keys_only", keys_only, bool),
+            unordered=check_type("unordered", unordered, bool),
+            read_timestamp=_encode_optional_timestamp("read_timestamp", read_timestamp),
+        )
+        return [
+            Page(decode_rows(page.rows), page.read_timestamp, decode_span(page.remaining_span) if page.HasField("remaining_span") else None)
+            for page in self._read_message("KeyValue/MultiScan", request, kv_pb2.MultiScanResponse).pages
+        ]
 
     def count_rows(self, span: Span, *, read_timestamp: int | datetime | None = None) -> int:
         """Return the exact number of rows in span at one timestamp. The nodes read every row and send none."""

@@ -36,6 +36,8 @@ class FeedStart:
                 keys = [key]
             case kv_pb2.MultiGetRequest(read_timestamp=0) as read:
                 keys = list(read.keys)
+            case kv_pb2.MultiScanRequest(read_timestamp=0) as scan:
+                keys, spans = [], list(scan.spans)
             case kv_pb2.ScanRequest(read_timestamp=0, span=span):
                 keys, spans = [], [span]
             case _:

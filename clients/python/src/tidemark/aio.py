@@ -20,7 +20,7 @@ from tidemark._errors import CutoffTimeoutError, OverloadedError, TidemarkError,
 from tidemark._feed import Event
 from tidemark._feed_start import FeedStart, FeedStartPendingError, check_feed_starts
 from tidemark._threaded_feed import ThreadedFeed
-from tidemark._types import Key, MultiGetResult, Row, Span, WriteResult, check_type, encode_span
+from tidemark._types import Key, MultiGetResult, Page, Row, Span, WriteResult, check_type, encode_span
 from tidemark.proto import kv_pb2, purges_pb2
 
 __all__ = ["Client", "connect"]
@@ -99,10 +99,33 @@ class Client:
     remove_retention = _convert_method(SynchronousClient.remove_retention)
     list_retention = _convert_method(SynchronousClient.list_retention)
 
-    async def multi_get(self, keys: Iterable[Key], *, read_timestamp: int | datetime | None = None, strict: bool = False) -> MultiGetResult:
+    async def multi_get(
+        self, keys: Iterable[Key], *, read_timestamp: int | datetime | None = None, strict: bool = False, unordered: bool = False
+    ) -> MultiGetResult:
         """See tidemark.Client.multi_get."""
         bound, repeatable_keys = self._client._bind_call(), list(keys) if isinstance(keys, Iterator) else keys
-        return await self._run_call(lambda: bound.multi_get(repeatable_keys, read_timestamp=read_timestamp, strict=strict), bound)
+        return await self._run_call(
+            lambda: bound.multi_get(repeatable_keys, read_timestamp=read_timestamp, strict=strict, unordered=unordered), bound
+        )
+
+    async def multi_scan(
+        self,
+        spans: Iterable[Span],
+        *,
+        limit: int,
+        reverse: bool = False,
+        keys_only: bool = False,
+        read_timestamp: int | datetime | None = None,
+        unordered: bool = False,
+    ) -> list[Page]:
+        """See tidemark.Client.multi_scan."""
+        bound, repeatable_spans = self._client._bind_call(), list(spans) if isinstance(spans, Iterator) else spans
+        return await self._run_call(
+            lambda: bound.multi_scan(
+                repeatable_spans, limit=limit, reverse=reverse, keys_only=keys_only, read_timestamp=read_timestamp, unordered=unordered
+            ),
+            bound,
+        )
 
     # The next three are not `async def`: cutoff_timeout counts from the call, however late its coroutine runs.
 

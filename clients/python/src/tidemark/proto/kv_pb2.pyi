@@ -281,14 +281,16 @@ class GetResponse(_message.Message):
     def __init__(self, row: _Optional[_Union[Row, _Mapping]] = ..., read_timestamp: _Optional[int] = ...) -> None: ...
 
 class MultiGetRequest(_message.Message):
-    __slots__ = ("keys", "read_timestamp", "strict")
+    __slots__ = ("keys", "read_timestamp", "strict", "unordered")
     KEYS_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     STRICT_FIELD_NUMBER: _ClassVar[int]
+    UNORDERED_FIELD_NUMBER: _ClassVar[int]
     keys: _containers.RepeatedScalarFieldContainer[bytes]
     read_timestamp: int
     strict: bool
-    def __init__(self, keys: _Optional[_Iterable[bytes]] = ..., read_timestamp: _Optional[int] = ..., strict: bool = ...) -> None: ...
+    unordered: bool
+    def __init__(self, keys: _Optional[_Iterable[bytes]] = ..., read_timestamp: _Optional[int] = ..., strict: bool = ..., unordered: bool = ...) -> None: ...
 
 class MultiGetResponse(_message.Message):
     __slots__ = ("rows", "read_timestamp")
@@ -297,6 +299,30 @@ class MultiGetResponse(_message.Message):
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     read_timestamp: int
     def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., read_timestamp: _Optional[int] = ...) -> None: ...
+
+class MultiScanRequest(_message.Message):
+    __slots__ = ("spans", "read_timestamp", "limit", "reverse", "keys_only", "unordered")
+    SPANS_FIELD_NUMBER: _ClassVar[int]
+    READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    REVERSE_FIELD_NUMBER: _ClassVar[int]
+    KEYS_ONLY_FIELD_NUMBER: _ClassVar[int]
+    UNORDERED_FIELD_NUMBER: _ClassVar[int]
+    spans: _containers.RepeatedCompositeFieldContainer[Span]
+    read_timestamp: int
+    limit: int
+    reverse: bool
+    keys_only: bool
+    unordered: bool
+    def __init__(self, spans: _Optional[_Iterable[_Union[Span, _Mapping]]] = ..., read_timestamp: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ..., keys_only: bool = ..., unordered: bool = ...) -> None: ...
+
+class MultiScanResponse(_message.Message):
+    __slots__ = ("pages", "read_timestamp")
+    PAGES_FIELD_NUMBER: _ClassVar[int]
+    READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    pages: _containers.RepeatedCompositeFieldContainer[ScanResponse]
+    read_timestamp: int
+    def __init__(self, pages: _Optional[_Iterable[_Union[ScanResponse, _Mapping]]] = ..., read_timestamp: _Optional[int] = ...) -> None: ...
 
 class GetUsageRequest(_message.Message):
     __slots__ = ("span",)
@@ -375,7 +401,7 @@ class GetTimestampResponse(_message.Message):
     def __init__(self, timestamp: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("tag", "direct", "write", "get", "scan", "get_timestamp", "get_route", "multi_get", "get_usage", "principal")
+    __slots__ = ("tag", "direct", "write", "get", "scan", "get_timestamp", "get_route", "multi_get", "get_usage", "multi_scan", "principal")
     TAG_FIELD_NUMBER: _ClassVar[int]
     DIRECT_FIELD_NUMBER: _ClassVar[int]
     WRITE_FIELD_NUMBER: _ClassVar[int]
@@ -385,6 +411,7 @@ class Request(_message.Message):
     GET_ROUTE_FIELD_NUMBER: _ClassVar[int]
     MULTI_GET_FIELD_NUMBER: _ClassVar[int]
     GET_USAGE_FIELD_NUMBER: _ClassVar[int]
+    MULTI_SCAN_FIELD_NUMBER: _ClassVar[int]
     PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
     tag: int
     direct: bool
@@ -395,8 +422,9 @@ class Request(_message.Message):
     get_route: GetRouteRequest
     multi_get: MultiGetRequest
     get_usage: GetUsageRequest
+    multi_scan: MultiScanRequest
     principal: str
-    def __init__(self, tag: _Optional[int] = ..., direct: bool = ..., write: _Optional[_Union[WriteRequest, _Mapping]] = ..., get: _Optional[_Union[GetRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., get_timestamp: _Optional[_Union[GetTimestampRequest, _Mapping]] = ..., get_route: _Optional[_Union[GetRouteRequest, _Mapping]] = ..., multi_get: _Optional[_Union[MultiGetRequest, _Mapping]] = ..., get_usage: _Optional[_Union[GetUsageRequest, _Mapping]] = ..., principal: _Optional[str] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., direct: bool = ..., write: _Optional[_Union[WriteRequest, _Mapping]] = ..., get: _Optional[_Union[GetRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., get_timestamp: _Optional[_Union[GetTimestampRequest, _Mapping]] = ..., get_route: _Optional[_Union[GetRouteRequest, _Mapping]] = ..., multi_get: _Optional[_Union[MultiGetRequest, _Mapping]] = ..., get_usage: _Optional[_Union[GetUsageRequest, _Mapping]] = ..., multi_scan: _Optional[_Union[MultiScanRequest, _Mapping]] = ..., principal: _Optional[str] = ...) -> None: ...
 
 class Response(_message.Message):
     __slots__ = ("tag", "error", "write", "get", "scan", "get_timestamp", "get_route", "get_usage")

@@ -342,10 +342,25 @@ export interface MultiGetRequest {
   keys: Buffer[];
   readTimestamp: bigint;
   strict: boolean;
+  unordered: boolean;
 }
 
 export interface MultiGetResponse {
   rows: Row[];
+  readTimestamp: bigint;
+}
+
+export interface MultiScanRequest {
+  spans: Span[];
+  readTimestamp: bigint;
+  limit: number;
+  reverse: boolean;
+  keysOnly: boolean;
+  unordered: boolean;
+}
+
+export interface MultiScanResponse {
+  pages: ScanResponse[];
   readTimestamp: bigint;
 }
 
@@ -404,6 +419,7 @@ export interface Request {
   getRoute: GetRouteRequest | undefined;
   multiGet: MultiGetRequest | undefined;
   getUsage: GetUsageRequest | undefined;
+  multiScan: MultiScanRequest | undefined;
   principal: string;
 }
 
@@ -2329,7 +2345,7 @@ export const GetResponse: MessageFns<GetResponse> = {
 };
 
 function createBaseMultiGetRequest(): MultiGetRequest {
-  return { keys: [], readTimestamp: 0n, strict: false };
+  return { keys: [], readTimestamp: 0n, strict: false, unordered: false };
 }
 
 export const MultiGetRequest: MessageFns<MultiGetRequest> = {
@@ -2345,6 +2361,9 @@ export const MultiGetRequest: MessageFns<MultiGetRequest> = {
     }
     if (message.strict !== false) {
       writer.uint32(80).bool(message.strict);
+    }
+    if (message.unordered !== false) {
+      writer.uint32(88).bool(message.unordered);
     }
     return writer;
   },
@@ -2386,6 +2405,14 @@ export const MultiGetRequest: MessageFns<MultiGetRequest> = {
             message.strict = reader.bool();
             continue;
           }
+          case 11: {
+            if (tag !== 88) {
+              break;
+            }
+
+            message.unordered = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -2408,6 +2435,7 @@ export const MultiGetRequest: MessageFns<MultiGetRequest> = {
       ? BigInt(object.readTimestamp)
       : 0n;
     message.strict = object.strict ?? false;
+    message.unordered = object.unordered ?? false;
     return message;
   },
 };
@@ -2477,6 +2505,198 @@ export const MultiGetResponse: MessageFns<MultiGetResponse> = {
   fromPartial(object: DeepPartial<MultiGetResponse>): MultiGetResponse {
     const message = createBaseMultiGetResponse();
     message.rows = object.rows?.map((e) => Row.fromPartial(e)) || [];
+    message.readTimestamp = (object.readTimestamp !== undefined && object.readTimestamp !== null)
+      ? BigInt(object.readTimestamp)
+      : 0n;
+    return message;
+  },
+};
+
+function createBaseMultiScanRequest(): MultiScanRequest {
+  return { spans: [], readTimestamp: 0n, limit: 0, reverse: false, keysOnly: false, unordered: false };
+}
+
+export const MultiScanRequest: MessageFns<MultiScanRequest> = {
+  encode(message: MultiScanRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    for (const v of message.spans) {
+      Span.encode(v!, writer.uint32(10).fork()).join();
+    }
+    if (message.readTimestamp !== 0n) {
+      if (BigInt.asUintN(64, message.readTimestamp) !== message.readTimestamp) {
+        throw new globalThis.Error("value provided for field message.readTimestamp of type fixed64 too large");
+      }
+      writer.uint32(17).fixed64(message.readTimestamp);
+    }
+    if (message.limit !== 0) {
+      writer.uint32(24).uint32(message.limit);
+    }
+    if (message.reverse !== false) {
+      writer.uint32(32).bool(message.reverse);
+    }
+    if (message.keysOnly !== false) {
+      writer.uint32(40).bool(message.keysOnly);
+    }
+    if (message.unordered !== false) {
+      writer.uint32(48).bool(message.unordered);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): MultiScanRequest {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseMultiScanRequest();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.spans.push(Span.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 2: {
+            if (tag !== 17) {
+              break;
+            }
+
+            message.readTimestamp = reader.fixed64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.limit = reader.uint32();
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.reverse = reader.bool();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.keysOnly = reader.bool();
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.unordered = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+
+  create(base?: DeepPartial<MultiScanRequest>): MultiScanRequest {
+    return MultiScanRequest.fromPartial(base ?? {});
+  },
+  fromPartial(object: DeepPartial<MultiScanRequest>): MultiScanRequest {
+    const message = createBaseMultiScanRequest();
+    message.spans = object.spans?.map((e) => Span.fromPartial(e)) || [];
+    message.readTimestamp = (object.readTimestamp !== undefined && object.readTimestamp !== null)
+      ? BigInt(object.readTimestamp)
+      : 0n;
+    message.limit = object.limit ?? 0;
+    message.reverse = object.reverse ?? false;
+    message.keysOnly = object.keysOnly ?? false;
+    message.unordered = object.unordered ?? false;
+    return message;
+  },
+};
+
+function createBaseMultiScanResponse(): MultiScanResponse {
+  return { pages: [], readTimestamp: 0n };
+}
+
+export const MultiScanResponse: MessageFns<MultiScanResponse> = {
+  encode(message: MultiScanResponse, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    for (const v of message.pages) {
+      ScanResponse.encode(v!, writer.uint32(10).fork()).join();
+    }
+    if (message.readTimestamp !== 0n) {
+      if (BigInt.asUintN(64, message.readTimestamp) !== message.readTimestamp) {
+        throw new globalThis.Error("value provided for field message.readTimestamp of type fixed64 too large");
+      }
+      writer.uint32(17).fixed64(message.readTimestamp);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): MultiScanResponse {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseMultiScanResponse();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.pages.push(ScanResponse.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 2: {
+            if (tag !== 17) {
+              break;
+            }
+
+            message.readTimestamp = reader.fixed64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+
+  create(base?: DeepPartial<MultiScanResponse>): MultiScanResponse {
+    return MultiScanResponse.fromPartial(base ?? {});
+  },
+  fromPartial(object: DeepPartial<MultiScanResponse>): MultiScanResponse {
+    const message = createBaseMultiScanResponse();
+    message.pages = object.pages?.map((e) => ScanResponse.fromPartial(e)) || [];
     message.readTimestamp = (object.readTimestamp !== undefined && object.readTimestamp !== null)
       ? BigInt(object.readTimestamp)
       : 0n;
@@ -3135,6 +3355,7 @@ function createBaseRequest(): Request {
     getRoute: undefined,
     multiGet: undefined,
     getUsage: undefined,
+    multiScan: undefined,
     principal: "",
   };
 }
@@ -3170,6 +3391,9 @@ export const Request: MessageFns<Request> = {
     }
     if (message.getUsage !== undefined) {
       GetUsageRequest.encode(message.getUsage, writer.uint32(82).fork()).join();
+    }
+    if (message.multiScan !== undefined) {
+      MultiScanRequest.encode(message.multiScan, writer.uint32(90).fork()).join();
     }
     if (message.principal !== "") {
       writer.uint32(122).string(message.principal);
@@ -3262,6 +3486,14 @@ export const Request: MessageFns<Request> = {
             message.getUsage = GetUsageRequest.decode(reader, reader.uint32());
             continue;
           }
+          case 11: {
+            if (tag !== 90) {
+              break;
+            }
+
+            message.multiScan = MultiScanRequest.decode(reader, reader.uint32());
+            continue;
+          }
           case 15: {
             if (tag !== 122) {
               break;
@@ -3307,6 +3539,9 @@ export const Request: MessageFns<Request> = {
       : undefined;
     message.getUsage = (object.getUsage !== undefined && object.getUsage !== null)
       ? GetUsageRequest.fromPartial(object.getUsage)
+      : undefined;
+    message.multiScan = (object.multiScan !== undefined && object.multiScan !== null)
+      ? MultiScanRequest.fromPartial(object.multiScan)
       : undefined;
     message.principal = object.principal ?? "";
     return message;
