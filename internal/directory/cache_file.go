@@ -114,7 +114,8 @@ func (file *cacheFile) startWrite() {
 		return
 	}
 	directory := file.directory
-	contents, records := &directorypb.CacheFile{Sequence: directory.sequence}, directory.catalog.SnapshotRecords()
+	contents := &directorypb.CacheFile{Sequence: directory.catalog.GetSequence(), Horizon: directory.catalog.GetHorizon()}
+	records := directory.catalog.SnapshotRecords()
 	file.isWriting, file.clusterVersion = true, directory.catalog.GetCluster().GetVersion()
 	waiters := file.waiters
 	file.waiters = nil

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -71,23 +72,23 @@ type Options struct {
 
 // Stats counts the work of a node's agent, and of the service while the node runs it.
 type Stats struct {
-	ReportCount, FailedReportCount, ReceivedRecordCount uint64
-	ReceivedHintCount, RouteLookupCount                 uint64
-	SplitCount, TransferCount                           uint64
-	ServedReportCount, SentRecordCount, WriteCount      uint64
-	StartedMoveCount                                    uint64
-	ActiveMoveCount                                     int
-	IsLeader                                            bool
+	ReportCount, FailedReportCount, ReceivedRecordCount  uint64
+	ReceivedHintCount, RouteLookupCount, ServedPageCount uint64
+	SplitCount, TransferCount                            uint64
+	ServedReportCount, SentRecordCount, WriteCount       uint64
+	StartedMoveCount                                     uint64
+	ActiveMoveCount                                      int
+	IsLeader                                             bool
 }
 
 // Directory is one node's agent, and its view of the cluster's metadata.
 type Directory struct {
 	Merges *merge.Service
+	// OnClusterRecord, unless it is nil, runs after the node has accepted a cluster record. The simulation's checks use it.
+	OnClusterRecord func(identity.ClusterID, *catalog.Copy)
 
 	options Options
-	// catalog has every record up to sequence, and possibly founding records, whose sequence is zero.
-	catalog  *catalog.Catalog
-	sequence uint64
+	catalog *catalog.Copy
 	// hints holds the last hint of each shard from the feed, with where it was announced.
 	hints map[identity.ShardID]*directorypb.LeaderHint
 	// leaderLog holds the changes of leaders, across services.
@@ -108,6 +109,9 @@ type Directory struct {
 	cacheFile   *cacheFile
 	versionFile *versionFile
 	reporter    *reporter
+	feed        *feedReader
+	fetcher     *pageFetcher
+	pages       *pageServer
 	finder      *routeFinder
 	bounds      *boundEraser
 	meter       *balancer.Meter
@@ -124,7 +128,6 @@ func Open(options Options) (*Directory, error) {
 	options.Tuning = options.Tuning.applyDefaults()
 	directory := &Directory{
 		options:       options,
-		catalog:       catalog.NewForNode(options.NodeID),
 		hints:         map[identity.ShardID]*directorypb.LeaderHint{},
 		seedAddresses: map[identity.NodeID]string{},
 		watchers:      map[string][]func([]byte){},
@@ -134,6 +137,9 @@ func Open(options Options) (*Directory, error) {
 	directory.cacheFile = &cacheFile{directory: directory}
 	directory.bounds = &boundEraser{Directory: directory}
 	directory.reporter = newReporter(directory)
+	directory.feed = &feedReader{Directory: directory}
+	directory.fetcher = &pageFetcher{Directory: directory, retryTimes: map[identity.NodeID]time.Duration{}}
+	directory.pages = &pageServer{Directory: directory, pacer: service.Pacer{Loop: options.Loop}}
 	directory.finder = &routeFinder{Directory: directory, futileRoutes: map[*pb.Route]bool{}}
 	directory.Merges = directory.newMergeService()
 	directory.balancer = balancer.New(balancer.Options{
@@ -160,10 +166,7 @@ func Open(options Options) (*Directory, error) {
 			return nil, err
 		}
 	}
-	directory.sequence = cached.GetSequence()
-	for _, record := range cached.GetRecords() {
-		directory.catalog.Put(record)
-	}
+	directory.catalog = catalog.NewCopy(options.NodeID, cached)
 	for _, node := range directory.catalog.ListNodes() {
 		directory.publishAddress(node)
 	}
@@ -181,6 +184,7 @@ func Open(options Options) (*Directory, error) {
 
 	serviceMethod.Handle(options.Endpoint, directory.handleServiceRequest)
 	relayMethod.Handle(options.Endpoint, directory.handleRelayRequest)
+	pageMethod.Handle(options.Endpoint, directory.pages.handleRequest)
 	seedMethod.Handle(options.Endpoint, directory.handleSeed)
 	agentMethod.Handle(options.Endpoint, directory.handleAgentRequest)
 	options.Store.OnStaleRoute = directory.LookUpRoute
@@ -257,10 +261,12 @@ func (directory *Directory) GetRoute(shardID identity.ShardID) *pb.Route {
 }
 
 // IsSynced reports whether the node has received all records at least once since it started.
-func (directory *Directory) IsSynced() bool { return directory.reporter.isSynced }
+func (directory *Directory) IsSynced() bool { return directory.feed.isSynced }
 
 // hasSequence reports whether the node has the records up to sequence.
-func (directory *Directory) hasSequence(sequence uint64) bool { return directory.sequence >= sequence }
+func (directory *Directory) hasSequence(sequence uint64) bool {
+	return directory.catalog.GetCompleteSequence() >= sequence
+}
 
 // IsLeader reports whether this node runs the service.
 func (directory *Directory) IsLeader() bool { return directory.service != nil }
@@ -290,7 +296,9 @@ func (directory *Directory) applyRecord(record *directorypb.Record) {
 		delete(directory.hints, id)
 		directory.leaderLog.RemoveShard(id)
 	}
-	directory.sequence = record.Sequence
+	if record.Cluster != nil && directory.OnClusterRecord != nil {
+		directory.OnClusterRecord(directory.options.ClusterID, directory.catalog)
+	}
 	if previousNode != nil && differsOnlyInFaults(previousNode, record.Node) { // Each fault would rewrite every node's cache file.
 		directory.publishAddress(record.Node)
 		directory.cacheFile.scheduleWrite(getRouteWriteDelay(directory.catalog.CountShards()))

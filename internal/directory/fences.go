@@ -86,14 +86,23 @@ func (directory *Directory) syncRecords(timeout time.Duration, done func(*pb.Err
 
 // waitForSequence calls done with failure if that is set, and otherwise once the node has the records up to sequence.
 func (directory *Directory) waitForSequence(sequence uint64, failure *pb.Error, done func(*pb.Error)) {
-	if failure != nil || directory.hasSequence(sequence) {
+	directory.waitForFeed(false, func() bool { return directory.hasSequence(sequence) }, failure, done)
+}
+
+// waitForSettings is waitForSequence for the settings alone, which do not wait for the other records.
+func (directory *Directory) waitForSettings(sequence uint64, failure *pb.Error, done func(*pb.Error)) {
+	directory.waitForFeed(true, func() bool { return directory.feed.hasSettings(sequence) }, failure, done)
+}
+
+func (directory *Directory) waitForFeed(isForSettings bool, isComplete func() bool, failure *pb.Error, done func(*pb.Error)) {
+	if failure != nil || isComplete() {
 		done(failure)
 		return
 	}
-	directory.Sync(func(failure *pb.Error) {
-		if failure == nil && !directory.hasSequence(sequence) {
+	directory.reporter.addWaiter(syncWaiter{isForSettings: isForSettings, done: func(failure *pb.Error) {
+		if failure == nil && !isComplete() {
 			failure = newUnavailableError("the directory's leader changed while its records were read")
 		}
 		done(failure)
-	})
+	}})
 }

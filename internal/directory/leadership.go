@@ -17,8 +17,9 @@ func (directory *Directory) startService(shardID identity.ShardID) {
 	directory.service = service.Start(service.Options{
 		NodeID: options.NodeID, Recoveries: options.Recoveries, MaxSettingBytes: MaxSettingBytes, MinClusterVersion: options.Tuning.GetMinVersion(),
 		RepairDelay: options.Tuning.RepairDelay, DisableBalancing: options.Tuning.DisableBalancing,
+		FanOut: options.Tuning.FeedFanOut, MaxPageCost: options.Tuning.FeedPageCost,
 		Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Store: options.Store, Routes: options.Routes,
-		AgentCatalog: directory.catalog, Random: options.Random, Logger: options.Logger, Stats: &directory.serviceStats,
+		AgentCatalog: directory.catalog.Catalog, Random: options.Random, Logger: options.Logger, Stats: &directory.serviceStats,
 		GetSeed: directory.GetSeed, PublishAddress: directory.publishAddress, CheckAddress: directory.addressChecker,
 		CallAgent: directory.callAgentByAnyPath,
 		SendSeed:  func(node identity.NodeID, seed *Seed) { seedMethod.Notify(options.Endpoint, node, seed) },

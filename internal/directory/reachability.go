@@ -40,7 +40,7 @@ func (reporter *reporter) observeAddressCheck(failure string, isRunning bool) {
 	if failure != "" && reporter.addressFailure == "" {
 		reporter.options.Logger.Error("this node is not ready, and receives no replicas", "error", failure)
 	}
-	wasUnchecked := reporter.isAddressUnchecked || !reporter.isSynced
+	wasUnchecked := reporter.isAddressUnchecked || !reporter.IsSynced()
 	reporter.addressFailure = failure
 	reporter.isAddressUnchecked = wasUnchecked && isRunning && failure == "" && !reporter.options.Store.HasReplicas()
 	reporter.isRequested = reporter.isRequested || reporter.isAddressUnchecked

@@ -29,9 +29,8 @@ const (
 // reporter exchanges one Report for one Feed at a time.
 type reporter struct {
 	*Directory
-	serviceID, hintSequence                 uint64
-	previousServiceID, previousHintSequence uint64
-	erasure                                 erasure.Tracker
+	erasure   erasure.Tracker
+	announced announcements
 
 	isInFlight, isScheduled, isRequested bool
 	nextReportTime                       time.Duration
@@ -39,8 +38,8 @@ type reporter struct {
 	lastListing      *directorypb.Report
 	skippedTickCount uint32
 	// measuredLeaders holds the leaderships of the last measurement, until the balancer has run on them.
-	measuredLeaders     []store.ReplicaInfo
-	isSynced, hasFailed bool
+	measuredLeaders []store.ReplicaInfo
+	hasFailed       bool
 	// addressFailure is why the service cannot connect to this node, or empty.
 	addressFailure     string
 	isAddressUnchecked bool
@@ -48,8 +47,8 @@ type reporter struct {
 	snapshotWriteTimes map[snapshot.ChunkWrite]time.Duration
 	// restoreCount is added to the boot ID, so that the service takes a process that was restored from a snapshot for a new one.
 	restoreCount uint64
-	// waiters are called after the next exchange that ends with the last record.
-	waiters []func(*pb.Error)
+	// waiters take their sequence from the feed of the next report.
+	waiters []syncWaiter
 }
 
 func newReporter(directory *Directory) *reporter {
@@ -118,11 +117,18 @@ func (reporter *reporter) requestReport() {
 
 // Sync calls done once the node has every record that was written before the call.
 func (directory *Directory) Sync(done func(*pb.Error)) {
-	directory.reporter.waiters = append(directory.reporter.waiters, done)
-	directory.reporter.requestReport()
+	directory.reporter.addWaiter(syncWaiter{done: done})
+}
+
+func (reporter *reporter) addWaiter(waiter syncWaiter) {
+	reporter.waiters = append(reporter.waiters, waiter)
+	reporter.requestReport()
 }
 
 func (directory *Directory) observeLocalRoute(route *pb.Route) {
+	if identity.NodeID(route.LeaderNodeId) != directory.options.NodeID {
+		delete(directory.reporter.announced.terms, route.Shard.GetShardID())
+	}
 	directory.publishRoute(route)
 	directory.bounds.isOutdated = directory.bounds.isOutdated || route.Shard.GetMergeGeneration() != 0
 	directory.balancer.ObserveLeadership(route.Shard.GetShardID(), identity.NodeID(route.LeaderNodeId) == directory.options.NodeID)
@@ -153,24 +159,18 @@ func (reporter *reporter) sendReport(report *directorypb.Report) {
 			reporter.meter.ForgetReports()
 		} else {
 			reporter.estimateTime(hlc.Timestamp(response.Feed.GetClockTimestamp()), reporter.options.Loop.GetMonotonicTime()-sendTime)
+			reporter.announced.acknowledge(report, response.Feed)
 			reporter.applyFeed(response.Feed)
 		}
 		reporter.isInFlight = false
-		if hasMoreRecords(response.Feed) {
-			reporter.waiters, waiters = append(waiters, reporter.waiters...), nil
+		if response.Feed.GetHasMore() {
+			reporter.nextReportTime, reporter.isRequested = 0, true
 		}
-		if reporter.isRequested || response.Feed.GetHasMore() {
+		if reporter.isRequested {
 			reporter.requestReport()
 		}
-		for _, waiter := range waiters {
-			waiter(response.Error)
-		}
+		reporter.feed.updateWaiters(waiters, response)
 	})
-}
-
-// hasMoreRecords relies on the hints following the last record. In a large fleet they can take a minute after an outage.
-func hasMoreRecords(feed *directorypb.Feed) bool {
-	return feed.GetHasMore() && len(feed.Records) > 0 && len(feed.Hints) == 0
 }
 
 // estimateTime serves a node without replicas, which has no peers to check its clock against. serviceTime may be zero.
@@ -183,20 +183,19 @@ func (reporter *reporter) estimateTime(serviceTime hlc.Timestamp, roundTrip time
 
 // makeNodeReport returns a report without the parts about single shards.
 func (reporter *reporter) makeNodeReport(totals *directorypb.NodeSummary) *directorypb.Report {
-	options := &reporter.options
+	options, position, previous := &reporter.options, reporter.leaderLog.GetPosition(), reporter.feed.previousHints
 	lowest, current := options.Store.Watermarks.TakeWatermarks()
 	reporter.erasure.Observe(lowest)
 	report := &directorypb.Report{
 		Summary: reporter.makeNodeSummary(totals), Address: options.Address, Zone: options.Zone, MaxVersion: options.Tuning.MaxVersion,
-		ServiceId: reporter.serviceID, HintSequence: reporter.hintSequence,
-		PreviousServiceId: reporter.previousServiceID, PreviousHintSequence: reporter.previousHintSequence,
+		ServiceId: position.ServiceID, HintSequence: position.Sequence, PreviousServiceId: previous.ServiceID, PreviousHintSequence: previous.Sequence,
+		RecordSequence: reporter.catalog.GetSequence(), SettingSequence: reporter.catalog.GetSettingSequence(), NeedsPages: reporter.fetcher.hasLostSources(),
 		Erasure:    reporter.erasure.GetReport(),
 		Watermarks: directorypb.NewWatermarks(reporter.refineWatermarks(current)), Retention: options.Retention,
 	}
 	report.Summary.BootId += reporter.restoreCount
 	report.Summary.HasStalledCopy = reporter.hasStalledCopy()
 	report.BoundsErasedThrough, report.RequestedBoundErasure = reporter.bounds.erasedThrough, reporter.bounds.requestedTimestamp
-	report.RecordSequence = reporter.sequence
 	return report
 }
 
@@ -204,7 +203,7 @@ func (reporter *reporter) makeNodeReport(totals *directorypb.NodeSummary) *direc
 // The service would take that for a regression. The erasure target cannot ensure this, because it follows the node's flags and clock.
 func (reporter *reporter) refineWatermarks(current watermark.Map) watermark.Map {
 	maxClusterBase := hlc.MaxTimestamp
-	if reporter.isSynced {
+	if reporter.IsSynced() {
 		maxClusterBase = max(reporter.catalog.GetCluster().GetWatermarkMap().Base, reporter.erasure.GetReportedBase())
 	}
 	if current.Base >= maxClusterBase {
@@ -223,7 +222,8 @@ func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.
 		}
 		shardID := descriptor.GetShardID()
 		record := reporter.catalog.Get(catalog.GetShardKey(shardID))
-		if record.GetSequence() == 0 || record.Shard.Generation < descriptor.Generation {
+		isNew := record.GetSequence() == 0 || record.Shard.Generation < descriptor.Generation
+		if isNew && reporter.announced.generations[shardID] < descriptor.Generation {
 			if len(report.Descriptors) < maxReportedShardCount {
 				report.Descriptors = append(report.Descriptors, descriptor)
 			} else {
@@ -231,10 +231,10 @@ func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.
 			}
 		}
 		switch known := reporter.hints[shardID]; {
-		case !replica.IsLeader:
+		case !replica.IsLeader, reporter.announced.terms[shardID] >= replica.Term:
 		case known.GetTerm() < replica.Term:
 			report.Hints = append(report.Hints, &directorypb.LeaderHint{ShardId: uint64(shardID), NodeId: uint32(options.NodeID), Term: replica.Term})
-		case known.GetAnnouncedServiceId() != reporter.serviceID:
+		case known.GetAnnouncedServiceId() != report.ServiceId:
 			report.Hints = append(report.Hints, known)
 		}
 	}
@@ -286,30 +286,12 @@ func (directory *Directory) sumReplicas(replicas []store.ReplicaInfo) *directory
 }
 
 func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
-	if feed.ServiceId != reporter.serviceID {
-		// A new service knows no leaders or usages.
-		reporter.previousServiceID, reporter.previousHintSequence = reporter.serviceID, reporter.hintSequence
-		reporter.serviceID, reporter.hintSequence, reporter.isRequested = feed.ServiceId, 0, true
+	if feed.ServiceId != reporter.leaderLog.GetPosition().ServiceID { // A new service knows no leaders or usages.
+		reporter.isRequested = true
 		reporter.meter.ForgetReports()
 	}
-	reporter.stats.ReceivedRecordCount += uint64(len(feed.Records))
-	for _, encoded := range feed.Records {
-		record := &directorypb.Record{}
-		if err := record.UnmarshalVT(encoded); err != nil {
-			reporter.options.Logger.Error("cannot decode a directory record", "previous_sequence", reporter.sequence, "error", err)
-			return
-		}
-		reporter.applyRecord(record)
-	}
-	reporter.hintSequence = feed.HintSequence
-	reporter.leaderLog.AddFeed(feed)
-	reporter.stats.ReceivedHintCount += uint64(len(feed.Hints))
-	for index, hint := range feed.Hints {
-		reporter.hints[identity.ShardID(hint.ShardId)] = &directorypb.LeaderHint{
-			ShardId: hint.ShardId, NodeId: hint.NodeId, Term: hint.Term,
-			AnnouncedServiceId: feed.ServiceId, AnnouncedSequence: catalog.GetMaxHintSequence(feed, index),
-		}
-		reporter.publishShard(identity.ShardID(hint.ShardId))
+	if !reporter.feed.readFeed(feed) {
+		return
 	}
 	lowest, current := reporter.options.Store.Watermarks.TakeWatermarks()
 	boundLimits := reporter.bounds.refreshLimits()
@@ -319,7 +301,7 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 		reporter.applyClusterState()
 	}
 	reporter.observeAddressCheck(feed.AddressFailure, feed.IsCheckingAddress)
-	reporter.isSynced = reporter.isSynced || !hasMoreRecords(feed)
+	reporter.fetcher.followFeed(feed)
 	reporter.balancer.ObserveLoads(feed)
 	if leaders := reporter.measuredLeaders; leaders != nil {
 		reporter.measuredLeaders = nil

@@ -18,7 +18,7 @@ type FeedPosition struct {
 
 // GetFeedPosition returns the position of Options.Routes.
 func (directory *Directory) GetFeedPosition() FeedPosition {
-	return FeedPosition{directory.sequence, directory.leaderLog.GetPosition()}
+	return FeedPosition{directory.catalog.GetSequence(), directory.leaderLog.GetPosition()}
 }
 
 // ListRouteChanges returns the routes of the data shards whose descriptor or leader the feed has changed after position,

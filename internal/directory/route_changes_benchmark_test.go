@@ -16,7 +16,7 @@ import (
 // BenchmarkRouteChanges measures how a node lists, and a client merges, the changes among 100,000 routes. It omits the addresses.
 func BenchmarkRouteChanges(b *testing.B) {
 	const shardCount, nodeCount = 100_000, 1000
-	directory := &Directory{catalog: catalog.New(), options: Options{Routes: routing.NewCache()}}
+	directory := &Directory{catalog: catalog.NewCopy(0, nil), options: Options{Routes: routing.NewCache()}}
 	makeKey := func(index uint64) []byte { return fmt.Appendf(nil, "tenant/%016d", index) }
 	for index := range uint64(shardCount) {
 		descriptor := &pb.ShardDescriptor{Id: index + 2, Generation: 1, Start: makeKey(index), End: makeKey(index + 1)}

@@ -27,11 +27,16 @@ func (directory *Directory) GetSettingSequence(name string) uint64 {
 	return directory.catalog.Get(catalog.GetSettingKey(name)).GetSequence()
 }
 
+// HasRecordsBeforeSetting reports whether the node has every record that was written before its copy of a setting, which may be ahead.
+func (directory *Directory) HasRecordsBeforeSetting(name string) bool {
+	return directory.hasSequence(directory.GetSettingSequence(name))
+}
+
 // SyncSetting calls done once the node has a value of the setting that was current after the call began.
 // Sync alone does not ensure that, because a deposed leader may still answer reports.
 func (directory *Directory) SyncSetting(name string, done func(*pb.Error)) {
 	directory.callService(&directorypb.ServiceRequest{ReadSetting: name}, callTimeout, func(response *directorypb.ServiceResponse) {
-		directory.waitForSequence(response.Setting.GetSequence(), response.Error, done)
+		directory.waitForSettings(response.Setting.GetSequence(), response.Error, done)
 	})
 }
 
@@ -84,7 +89,7 @@ func (call *settingUpdate) runAttempt() {
 	read := &directorypb.ServiceRequest{ReadSetting: name, Change: call.change}
 	directory.callService(read, callTimeout, func(response *directorypb.ServiceResponse) {
 		if response.Error != nil || response.IsRepeated {
-			directory.waitForSequence(response.Sequence, response.Error, call.finish)
+			directory.waitForSettings(response.Sequence, response.Error, call.finish)
 			return
 		}
 		value, failure := call.update(response.Setting.GetSetting().GetValue())
@@ -93,8 +98,10 @@ func (call *settingUpdate) runAttempt() {
 			return
 		}
 		request := &directorypb.SetSettingRequest{Setting: &directorypb.Setting{Name: name, Value: value}, ExpectedSequence: response.Setting.GetSequence()}
-		directory.changeRecords(&directorypb.ServiceRequest{SetSetting: request, Change: call.change}, func(failure *pb.Error) {
-			finishUnlessRetried(failure, pb.ErrorCode_ERROR_CODE_CONFLICT)
+		directory.callService(&directorypb.ServiceRequest{SetSetting: request, Change: call.change}, callTimeout, func(response *directorypb.ServiceResponse) {
+			directory.waitForSettings(response.Sequence, response.Error, func(failure *pb.Error) {
+				finishUnlessRetried(failure, pb.ErrorCode_ERROR_CODE_CONFLICT)
+			})
 		})
 	})
 }

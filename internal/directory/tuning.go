@@ -15,6 +15,9 @@ const (
 	defaultDedicatedLeaderNodeCount = 250
 	// defaultBusyRequestRate is a small part of what one core serves. See journal/merges.md.
 	defaultBusyRequestRate = 300
+	defaultFeedFanOut      = 8
+	// A page of defaultFeedPageCost has about 250 records or 1,000 hints, which a node applies in 2 ms.
+	defaultFeedPageCost = 1024
 )
 
 // Tuning holds the settings of placement. A zero field takes its default. Every node should have
@@ -35,6 +38,9 @@ type Tuning struct {
 	BusyRequestRate float64
 	// DedicatedLeaderNodeCount is the cluster size from which the directory's leader leads no data shard.
 	DedicatedLeaderNodeCount int
+	// FeedFanOut is the number of nodes to which one relays the directory's records, and FeedPageCost limits a page of them.
+	// Only tests set them, to give a small cluster a deep tree.
+	FeedFanOut, FeedPageCost int
 	// MaxVersion lowers the highest cluster version that the node supports, to test clusters of mixed versions.
 	MaxVersion uint32
 }
@@ -56,6 +62,7 @@ func (tuning Tuning) applyDefaults() Tuning {
 	tuning.BusyRequestRate = cmp.Or(tuning.BusyRequestRate, defaultBusyRequestRate)
 	tuning.SplitBytes = cmp.Or(tuning.SplitBytes, DefaultSplitBytes)
 	tuning.DedicatedLeaderNodeCount = cmp.Or(tuning.DedicatedLeaderNodeCount, defaultDedicatedLeaderNodeCount)
+	tuning.FeedFanOut, tuning.FeedPageCost = cmp.Or(tuning.FeedFanOut, defaultFeedFanOut), cmp.Or(tuning.FeedPageCost, defaultFeedPageCost)
 	tuning.MaxVersion = tuning.GetMaxVersion()
 	return tuning
 }

@@ -5,6 +5,7 @@ package catalog
 import (
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -20,7 +21,8 @@ import (
 
 // Catalog is a set of immutable records. Only those of merged shards are removed.
 type Catalog struct {
-	records ChangeLog[Key, *directorypb.Record]
+	// records omits the settings, which may be ahead of it.
+	records, settings ChangeLog[Key, *directorypb.Record]
 	// nodeIDs is sorted.
 	nodeIDs       []identity.NodeID
 	shards        btree.Map[identity.ShardID, *pb.ShardDescriptor]
@@ -45,7 +47,7 @@ func NewForNode(node identity.NodeID) *Catalog {
 	}
 }
 
-// Put adds record, or replaces the one with its key. record.Sequence is at or above every earlier one.
+// Put adds record, or replaces the one with its key. Settings, and the other records, come in sequence order.
 // It returns the shards that record has replaced, and so removed.
 func (catalog *Catalog) Put(record *directorypb.Record) (removedIDs []identity.ShardID) {
 	key := GetKey(record)
@@ -54,25 +56,53 @@ func (catalog *Catalog) Put(record *directorypb.Record) (removedIDs []identity.S
 		catalog.unindexShard(catalog.Get(key).GetShard())
 		catalog.indexShard(record.Shard)
 	}
-	if catalog.records.Put(key, record.Sequence, record) && key.kind == kindNode {
+	if catalog.getLog(key).Put(key, record.Sequence, record) && key.kind == kindNode {
 		index, _ := slices.BinarySearch(catalog.nodeIDs, identity.NodeID(key.id))
 		catalog.nodeIDs = slices.Insert(catalog.nodeIDs, index, identity.NodeID(key.id))
 	}
 	return removedIDs
 }
 
-// Get returns the record with key, or nil.
-func (catalog *Catalog) Get(key Key) *directorypb.Record { return catalog.records.Get(key) }
+func (catalog *Catalog) getLog(key Key) *ChangeLog[Key, *directorypb.Record] {
+	if key.kind == kindSetting {
+		return &catalog.settings
+	}
+	return &catalog.records
+}
 
-// GetLastSequence returns the highest sequence of a record, or zero.
+// Get returns the record with key, or nil.
+func (catalog *Catalog) Get(key Key) *directorypb.Record { return catalog.getLog(key).Get(key) }
+
+// GetLastSequence returns the highest sequence of a record other than a setting, or zero.
 func (catalog *Catalog) GetLastSequence() uint64 { return catalog.records.GetLastSequence() }
 
 // SnapshotRecords takes constant time. Its result yields all records in sequence order, on any goroutine.
 func (catalog *Catalog) SnapshotRecords() iter.Seq[*directorypb.Record] {
-	return catalog.records.TakeSnapshot().ListFrom(0)
+	return mergeRecords(catalog.records.TakeSnapshot().ListFrom(0), catalog.settings.TakeSnapshot().ListFrom(0))
 }
 
-// ListRecordsAfter yields the records with a sequence above sequence, in order.
+// mergeRecords joins two lists in sequence order. settings is the short one.
+func mergeRecords(records, settings iter.Seq[*directorypb.Record]) iter.Seq[*directorypb.Record] {
+	return func(yield func(*directorypb.Record) bool) {
+		remaining := slices.Collect(settings)
+		yieldSettings := func(endSequence uint64) bool {
+			for ; len(remaining) > 0 && remaining[0].Sequence < endSequence; remaining = remaining[1:] {
+				if !yield(remaining[0]) {
+					return false
+				}
+			}
+			return true
+		}
+		for record := range records {
+			if !yieldSettings(record.Sequence) || !yield(record) {
+				return
+			}
+		}
+		yieldSettings(math.MaxUint64)
+	}
+}
+
+// ListRecordsAfter yields the records other than settings with a sequence above sequence, in order.
 func (catalog *Catalog) ListRecordsAfter(sequence uint64) iter.Seq[*directorypb.Record] {
 	return catalog.records.ListFrom(sequence + 1)
 }

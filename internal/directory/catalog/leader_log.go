@@ -35,14 +35,50 @@ func GetMaxHintSequence(feed *directorypb.Feed, index int) uint64 {
 func (log *LeaderLog) AddFeed(feed *directorypb.Feed) {
 	if feed.ServiceId != log.position.ServiceID {
 		log.previousServiceID, log.previousOffset, log.offset = log.position.ServiceID, log.offset, log.hints.GetLastSequence()
+		log.position = HintPosition{ServiceID: feed.ServiceId}
 	}
-	log.position = HintPosition{feed.ServiceId, feed.HintSequence}
+	log.position.Sequence = max(log.position.Sequence, feed.HintSequence)
 	for index, hint := range feed.Hints {
-		shardID := identity.ShardID(hint.ShardId)
-		if hint.Term > log.hints.Get(shardID).GetTerm() {
-			log.hints.Put(shardID, max(log.offset+GetMaxHintSequence(feed, index), log.hints.GetLastSequence()), hint)
-		}
+		log.addHint(hint, GetMaxHintSequence(feed, index))
 	}
+}
+
+// AddPage is AddFeed for a result of FillPage under the service of the last feed.
+func (log *LeaderLog) AddPage(page *directorypb.Feed) {
+	for _, hint := range page.Hints {
+		log.addHint(hint, page.HintSequence)
+	}
+	if page.HintCursor == 0 {
+		log.position.Sequence = max(log.position.Sequence, page.HintSequence)
+	}
+}
+
+func (log *LeaderLog) addHint(hint *directorypb.LeaderHint, maxSequence uint64) {
+	if shardID := identity.ShardID(hint.ShardId); hint.Term > log.hints.Get(shardID).GetTerm() {
+		log.hints.Put(shardID, max(log.offset+maxSequence, log.hints.GetLastSequence(), 1), hint)
+	}
+}
+
+// FillPage adds the hints that request lacks to page, until they cost maxCost. The log has every hint through complete.
+// It leaves page.ServiceId zero unless complete is ahead of the request, under the same service.
+func (log *LeaderLog) FillPage(page *directorypb.Feed, request *directorypb.PageRequest, complete HintPosition, maxCost int) (cost int) {
+	position := HintPosition{request.HintServiceId, request.HintSequence}
+	if complete.ServiceID != request.ServiceId || complete.ServiceID != log.position.ServiceID || !position.IsBefore(complete) {
+		return 0
+	}
+	page.ServiceId, page.HintSequence = complete.ServiceID, complete.Sequence
+	for entry := range log.hints.listChanges(max(request.HintCursor, log.hints.findSerial(log.findSequence(position)+1))) {
+		if entry.sequence > log.offset+complete.Sequence {
+			break
+		}
+		if cost >= maxCost {
+			page.HintCursor = entry.serial
+			break
+		}
+		hint := entry.value
+		page.Hints, cost = append(page.Hints, &directorypb.LeaderHint{ShardId: hint.ShardId, NodeId: hint.NodeId, Term: hint.Term}), cost+HintCost
+	}
+	return cost
 }
 
 // RemoveShard drops the hint of a merged shard.
@@ -54,7 +90,11 @@ func (log *LeaderLog) GetPosition() HintPosition { return log.position }
 // ListAfter yields the hints that were logged after position, and possibly some earlier ones.
 // For a position before the previous service it yields all.
 func (log *LeaderLog) ListAfter(position HintPosition) iter.Seq[*directorypb.LeaderHint] {
-	var sequence uint64
+	return log.hints.ListFrom(log.findSequence(position) + 1)
+}
+
+// findSequence returns a sequence in log.hints that precedes every hint after position.
+func (log *LeaderLog) findSequence(position HintPosition) (sequence uint64) {
 	switch {
 	case !position.IsBefore(log.position):
 		sequence = log.hints.GetLastSequence()
@@ -65,5 +105,5 @@ func (log *LeaderLog) ListAfter(position HintPosition) iter.Seq[*directorypb.Lea
 	case position.ServiceID == log.previousServiceID:
 		sequence = min(log.previousOffset+position.Sequence, log.offset)
 	}
-	return log.hints.ListFrom(sequence + 1)
+	return sequence
 }

@@ -1174,7 +1174,9 @@ type CacheFile struct {
 	Sequence uint64    `protobuf:"fixed64,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Records  []*Record `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	// Zero in a file of an earlier release.
-	ClusterId     uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The highest Feed.horizon of the records.
+	Horizon       uint64 `protobuf:"fixed64,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1226,6 +1228,13 @@ func (x *CacheFile) GetRecords() []*Record {
 func (x *CacheFile) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *CacheFile) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
 	}
 	return 0
 }
@@ -1845,6 +1854,10 @@ type Report struct {
 	// The service before service_id, and the node's last hint_sequence of it.
 	PreviousServiceId    uint64 `protobuf:"fixed64,15,opt,name=previous_service_id,json=previousServiceId,proto3" json:"previous_service_id,omitempty"`
 	PreviousHintSequence uint64 `protobuf:"varint,16,opt,name=previous_hint_sequence,json=previousHintSequence,proto3" json:"previous_hint_sequence,omitempty"`
+	// The node has the settings up to this one.
+	SettingSequence uint64 `protobuf:"fixed64,17,opt,name=setting_sequence,json=settingSequence,proto3" json:"setting_sequence,omitempty"`
+	// None of the node's sources answers, so the service must send the pages.
+	NeedsPages bool `protobuf:"varint,18,opt,name=needs_pages,json=needsPages,proto3" json:"needs_pages,omitempty"`
 	// The highest of ClusterRecord.bound_erasure_targets that this process has reached, and the highest that its replicas need.
 	BoundsErasedThrough   uint64 `protobuf:"fixed64,62,opt,name=bounds_erased_through,json=boundsErasedThrough,proto3" json:"bounds_erased_through,omitempty"`
 	RequestedBoundErasure uint64 `protobuf:"fixed64,63,opt,name=requested_bound_erasure,json=requestedBoundErasure,proto3" json:"requested_bound_erasure,omitempty"`
@@ -1985,6 +1998,20 @@ func (x *Report) GetPreviousHintSequence() uint64 {
 		return x.PreviousHintSequence
 	}
 	return 0
+}
+
+func (x *Report) GetSettingSequence() uint64 {
+	if x != nil {
+		return x.SettingSequence
+	}
+	return 0
+}
+
+func (x *Report) GetNeedsPages() bool {
+	if x != nil {
+		return x.NeedsPages
+	}
+	return false
 }
 
 func (x *Report) GetBoundsErasedThrough() uint64 {
@@ -2290,7 +2317,7 @@ func (x *ClusterLoad) GetMeanCapacity() float64 {
 	return 0
 }
 
-// Feed answers a Report.
+// Feed answers a Report, or a PageRequest.
 type Feed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Identifies one period of leadership. A later service has a higher ID.
@@ -2308,8 +2335,21 @@ type Feed struct {
 	IsCheckingAddress bool   `protobuf:"varint,31,opt,name=is_checking_address,json=isCheckingAddress,proto3" json:"is_checking_address,omitempty"`
 	// The service's clock reference, or zero if it has none.
 	ClockTimestamp uint64 `protobuf:"fixed64,71,opt,name=clock_timestamp,json=clockTimestamp,proto3" json:"clock_timestamp,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Serialized Records of settings, in sequence order. They may be ahead of records, which then omits the settings.
+	Settings [][]byte `protobuf:"bytes,9,rep,name=settings,proto3" json:"settings,omitempty"`
+	// The page may omit a record because one up to this sequence has superseded it.
+	Horizon uint64 `protobuf:"fixed64,10,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The service's last record and hint. Release 0.13.0 leaves them unset.
+	LastSequence     uint64 `protobuf:"fixed64,11,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	LastHintSequence uint64 `protobuf:"varint,12,opt,name=last_hint_sequence,json=lastHintSequence,proto3" json:"last_hint_sequence,omitempty"`
+	// With this feed, the node has every setting up to last_sequence.
+	HasAllSettings bool `protobuf:"varint,13,opt,name=has_all_settings,json=hasAllSettings,proto3" json:"has_all_settings,omitempty"`
+	// The nodes from which to fetch what the feed omits, in order of preference.
+	Sources []*tidemarkpb.NodeAddress `protobuf:"bytes,14,rep,name=sources,proto3" json:"sources,omitempty"`
+	// Only for a PageRequest. Unless it is zero, more hints up to hint_sequence follow this value.
+	HintCursor    uint64 `protobuf:"varint,15,opt,name=hint_cursor,json=hintCursor,proto3" json:"hint_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Feed) Reset() {
@@ -2412,6 +2452,143 @@ func (x *Feed) GetClockTimestamp() uint64 {
 	return 0
 }
 
+func (x *Feed) GetSettings() [][]byte {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Feed) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *Feed) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *Feed) GetLastHintSequence() uint64 {
+	if x != nil {
+		return x.LastHintSequence
+	}
+	return 0
+}
+
+func (x *Feed) GetHasAllSettings() bool {
+	if x != nil {
+		return x.HasAllSettings
+	}
+	return false
+}
+
+func (x *Feed) GetSources() []*tidemarkpb.NodeAddress {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *Feed) GetHintCursor() uint64 {
+	if x != nil {
+		return x.HintCursor
+	}
+	return 0
+}
+
+// PageRequest asks another node for the next records and hints of its copy. The node waits briefly if it has none.
+type PageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Report.
+	RecordSequence  uint64 `protobuf:"fixed64,1,opt,name=record_sequence,json=recordSequence,proto3" json:"record_sequence,omitempty"`
+	SettingSequence uint64 `protobuf:"fixed64,2,opt,name=setting_sequence,json=settingSequence,proto3" json:"setting_sequence,omitempty"`
+	ServiceId       uint64 `protobuf:"fixed64,3,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	// The caller has every hint up to this position.
+	HintServiceId uint64 `protobuf:"fixed64,4,opt,name=hint_service_id,json=hintServiceId,proto3" json:"hint_service_id,omitempty"`
+	HintSequence  uint64 `protobuf:"varint,5,opt,name=hint_sequence,json=hintSequence,proto3" json:"hint_sequence,omitempty"`
+	// That of the recipient's previous page, or zero.
+	HintCursor    uint64 `protobuf:"varint,6,opt,name=hint_cursor,json=hintCursor,proto3" json:"hint_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PageRequest) Reset() {
+	*x = PageRequest{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PageRequest) ProtoMessage() {}
+
+func (x *PageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
+func (*PageRequest) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *PageRequest) GetRecordSequence() uint64 {
+	if x != nil {
+		return x.RecordSequence
+	}
+	return 0
+}
+
+func (x *PageRequest) GetSettingSequence() uint64 {
+	if x != nil {
+		return x.SettingSequence
+	}
+	return 0
+}
+
+func (x *PageRequest) GetServiceId() uint64 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
+}
+
+func (x *PageRequest) GetHintServiceId() uint64 {
+	if x != nil {
+		return x.HintServiceId
+	}
+	return 0
+}
+
+func (x *PageRequest) GetHintSequence() uint64 {
+	if x != nil {
+		return x.HintSequence
+	}
+	return 0
+}
+
+func (x *PageRequest) GetHintCursor() uint64 {
+	if x != nil {
+		return x.HintCursor
+	}
+	return 0
+}
+
 type SetSettingRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Setting *Setting               `protobuf:"bytes,1,opt,name=setting,proto3" json:"setting,omitempty"`
@@ -2423,7 +2600,7 @@ type SetSettingRequest struct {
 
 func (x *SetSettingRequest) Reset() {
 	*x = SetSettingRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2612,7 @@ func (x *SetSettingRequest) String() string {
 func (*SetSettingRequest) ProtoMessage() {}
 
 func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2625,7 @@ func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{30}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetSettingRequest) GetSetting() *Setting {
@@ -2501,7 +2678,7 @@ type ServiceRequest struct {
 
 func (x *ServiceRequest) Reset() {
 	*x = ServiceRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2690,7 @@ func (x *ServiceRequest) String() string {
 func (*ServiceRequest) ProtoMessage() {}
 
 func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2703,7 @@ func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRequest.ProtoReflect.Descriptor instead.
 func (*ServiceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{31}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ServiceRequest) GetReport() *Report {
@@ -2672,7 +2849,7 @@ type RouteLookup struct {
 
 func (x *RouteLookup) Reset() {
 	*x = RouteLookup{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2861,7 @@ func (x *RouteLookup) String() string {
 func (*RouteLookup) ProtoMessage() {}
 
 func (x *RouteLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2874,7 @@ func (x *RouteLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteLookup.ProtoReflect.Descriptor instead.
 func (*RouteLookup) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{32}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RouteLookup) GetKey() []byte {
@@ -2737,7 +2914,7 @@ type ServiceResponse struct {
 
 func (x *ServiceResponse) Reset() {
 	*x = ServiceResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2926,7 @@ func (x *ServiceResponse) String() string {
 func (*ServiceResponse) ProtoMessage() {}
 
 func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2939,7 @@ func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceResponse.ProtoReflect.Descriptor instead.
 func (*ServiceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{33}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ServiceResponse) GetError() *tidemarkpb.Error {
@@ -2899,7 +3076,7 @@ type ShardOrder struct {
 
 func (x *ShardOrder) Reset() {
 	*x = ShardOrder{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3088,7 @@ func (x *ShardOrder) String() string {
 func (*ShardOrder) ProtoMessage() {}
 
 func (x *ShardOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3101,7 @@ func (x *ShardOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOrder.ProtoReflect.Descriptor instead.
 func (*ShardOrder) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{34}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardOrder) GetShardId() uint64 {
@@ -2994,7 +3171,7 @@ type LeadershipOffer struct {
 
 func (x *LeadershipOffer) Reset() {
 	*x = LeadershipOffer{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3183,7 @@ func (x *LeadershipOffer) String() string {
 func (*LeadershipOffer) ProtoMessage() {}
 
 func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3196,7 @@ func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadershipOffer.ProtoReflect.Descriptor instead.
 func (*LeadershipOffer) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{35}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LeadershipOffer) GetSource() *PeerLoad {
@@ -3061,7 +3238,7 @@ type AgentRequest struct {
 
 func (x *AgentRequest) Reset() {
 	*x = AgentRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[36]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3250,7 @@ func (x *AgentRequest) String() string {
 func (*AgentRequest) ProtoMessage() {}
 
 func (x *AgentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[36]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3263,7 @@ func (x *AgentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRequest.ProtoReflect.Descriptor instead.
 func (*AgentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{36}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AgentRequest) GetGetSummary() bool {
@@ -3171,7 +3348,7 @@ type AgentResponse struct {
 
 func (x *AgentResponse) Reset() {
 	*x = AgentResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[37]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3360,7 @@ func (x *AgentResponse) String() string {
 func (*AgentResponse) ProtoMessage() {}
 
 func (x *AgentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[37]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3373,7 @@ func (x *AgentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentResponse.ProtoReflect.Descriptor instead.
 func (*AgentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{37}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AgentResponse) GetError() *tidemarkpb.Error {
@@ -3238,7 +3415,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[38]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3427,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[38]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3263,7 +3440,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{38}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Absence) GetNodeId() uint32 {
@@ -3293,7 +3470,7 @@ type ShardExposure struct {
 
 func (x *ShardExposure) Reset() {
 	*x = ShardExposure{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[39]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3482,7 @@ func (x *ShardExposure) String() string {
 func (*ShardExposure) ProtoMessage() {}
 
 func (x *ShardExposure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[39]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3495,7 @@ func (x *ShardExposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardExposure.ProtoReflect.Descriptor instead.
 func (*ShardExposure) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{39}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ShardExposure) GetSpan() *tidemarkpb.Span {
@@ -3438,12 +3615,13 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06second\x18\x02 \x01(\rR\x06second\x12$\n" +
 	"\x0eguest_node_ids\x18\x03 \x03(\rR\fguestNodeIds\"!\n" +
 	"\x04Cell\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\x7f\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\x99\x01\n" +
 	"\tCacheFile\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x127\n" +
 	"\arecords\x18\x02 \x03(\v2\x1d.tidemark.directory.v1.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xcf\x01\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x18\n" +
+	"\ahorizon\x18\x04 \x01(\x06R\ahorizon\"\xcf\x01\n" +
 	"\x04Seed\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x126\n" +
 	"\taddresses\x18\x02 \x03(\v2\x18.tidemark.v1.NodeAddressR\taddresses\x12:\n" +
@@ -3502,7 +3680,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0eprevious_epoch\x18\x02 \x01(\x06R\rpreviousEpoch\x129\n" +
 	"\x06lowest\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\x06lowest\x12\x1d\n" +
 	"\n" +
-	"service_id\x18\x04 \x01(\x06R\tserviceId\"\xe2\x06\n" +
+	"service_id\x18\x04 \x01(\x06R\tserviceId\"\xae\a\n" +
 	"\x06Report\x12<\n" +
 	"\asummary\x18\x01 \x01(\v2\".tidemark.directory.v1.NodeSummaryR\asummary\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3523,7 +3701,10 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"watermarks\x12C\n" +
 	"\tretention\x18\x0e \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretention\x12.\n" +
 	"\x13previous_service_id\x18\x0f \x01(\x06R\x11previousServiceId\x124\n" +
-	"\x16previous_hint_sequence\x18\x10 \x01(\x04R\x14previousHintSequence\x122\n" +
+	"\x16previous_hint_sequence\x18\x10 \x01(\x04R\x14previousHintSequence\x12)\n" +
+	"\x10setting_sequence\x18\x11 \x01(\x06R\x0fsettingSequence\x12\x1f\n" +
+	"\vneeds_pages\x18\x12 \x01(\bR\n" +
+	"needsPages\x122\n" +
 	"\x15bounds_erased_through\x18> \x01(\x06R\x13boundsErasedThrough\x126\n" +
 	"\x17requested_bound_erasure\x18? \x01(\x06R\x15requestedBoundErasureJ\x04\b\f\x10\rJ\x04\b(\x10)J\x04\b)\x10*\"\xde\x01\n" +
 	"\x0fErasureEvidence\x12;\n" +
@@ -3549,7 +3730,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x11mean_request_rate\x18\x03 \x01(\x01R\x0fmeanRequestRate\x12\x1d\n" +
 	"\n" +
 	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\x12#\n" +
-	"\rmean_capacity\x18\x05 \x01(\x01R\fmeanCapacity\"\xb2\x03\n" +
+	"\rmean_capacity\x18\x05 \x01(\x01R\fmeanCapacity\"\xba\x05\n" +
 	"\x04Feed\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\x06R\tserviceId\x12\x18\n" +
@@ -3561,7 +3742,25 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\fcluster_load\x18\a \x01(\v2\".tidemark.directory.v1.ClusterLoadR\vclusterLoad\x12'\n" +
 	"\x0faddress_failure\x18\x1e \x01(\tR\x0eaddressFailure\x12.\n" +
 	"\x13is_checking_address\x18\x1f \x01(\bR\x11isCheckingAddress\x12'\n" +
-	"\x0fclock_timestamp\x18G \x01(\x06R\x0eclockTimestampJ\x04\b\b\x10\tJ\x04\b(\x10)\"z\n" +
+	"\x0fclock_timestamp\x18G \x01(\x06R\x0eclockTimestamp\x12\x1a\n" +
+	"\bsettings\x18\t \x03(\fR\bsettings\x12\x18\n" +
+	"\ahorizon\x18\n" +
+	" \x01(\x06R\ahorizon\x12#\n" +
+	"\rlast_sequence\x18\v \x01(\x06R\flastSequence\x12,\n" +
+	"\x12last_hint_sequence\x18\f \x01(\x04R\x10lastHintSequence\x12(\n" +
+	"\x10has_all_settings\x18\r \x01(\bR\x0ehasAllSettings\x122\n" +
+	"\asources\x18\x0e \x03(\v2\x18.tidemark.v1.NodeAddressR\asources\x12\x1f\n" +
+	"\vhint_cursor\x18\x0f \x01(\x04R\n" +
+	"hintCursorJ\x04\b\b\x10\tJ\x04\b(\x10)\"\xee\x01\n" +
+	"\vPageRequest\x12'\n" +
+	"\x0frecord_sequence\x18\x01 \x01(\x06R\x0erecordSequence\x12)\n" +
+	"\x10setting_sequence\x18\x02 \x01(\x06R\x0fsettingSequence\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\x03 \x01(\x06R\tserviceId\x12&\n" +
+	"\x0fhint_service_id\x18\x04 \x01(\x06R\rhintServiceId\x12#\n" +
+	"\rhint_sequence\x18\x05 \x01(\x04R\fhintSequence\x12\x1f\n" +
+	"\vhint_cursor\x18\x06 \x01(\x04R\n" +
+	"hintCursor\"z\n" +
 	"\x11SetSettingRequest\x128\n" +
 	"\asetting\x18\x01 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12+\n" +
 	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xd6\a\n" +
@@ -3666,7 +3865,7 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Founding)(nil),                       // 0: tidemark.directory.v1.Founding
 	(*Founder)(nil),                        // 1: tidemark.directory.v1.Founder
@@ -3698,58 +3897,59 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*PeerLoad)(nil),                       // 27: tidemark.directory.v1.PeerLoad
 	(*ClusterLoad)(nil),                    // 28: tidemark.directory.v1.ClusterLoad
 	(*Feed)(nil),                           // 29: tidemark.directory.v1.Feed
-	(*SetSettingRequest)(nil),              // 30: tidemark.directory.v1.SetSettingRequest
-	(*ServiceRequest)(nil),                 // 31: tidemark.directory.v1.ServiceRequest
-	(*RouteLookup)(nil),                    // 32: tidemark.directory.v1.RouteLookup
-	(*ServiceResponse)(nil),                // 33: tidemark.directory.v1.ServiceResponse
-	(*ShardOrder)(nil),                     // 34: tidemark.directory.v1.ShardOrder
-	(*LeadershipOffer)(nil),                // 35: tidemark.directory.v1.LeadershipOffer
-	(*AgentRequest)(nil),                   // 36: tidemark.directory.v1.AgentRequest
-	(*AgentResponse)(nil),                  // 37: tidemark.directory.v1.AgentResponse
-	(*Absence)(nil),                        // 38: tidemark.directory.v1.Absence
-	(*ShardExposure)(nil),                  // 39: tidemark.directory.v1.ShardExposure
-	(tidemarkpb.NodeState)(0),              // 40: tidemark.v1.NodeState
-	(*tidemarkpb.Span)(nil),                // 41: tidemark.v1.Span
-	(*tidemarkpb.ShardDescriptor)(nil),     // 42: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Fence)(nil),               // 43: tidemark.v1.Fence
-	(*tidemarkpb.Route)(nil),               // 44: tidemark.v1.Route
-	(*tidemarkpb.NodeAddress)(nil),         // 45: tidemark.v1.NodeAddress
-	(*recoverypb.Plan)(nil),                // 46: tidemark.recovery.v1.Plan
-	(*tidemarkpb.SetNodeStateRequest)(nil), // 47: tidemark.v1.SetNodeStateRequest
-	(*tidemarkpb.PreSplitRequest)(nil),     // 48: tidemark.v1.PreSplitRequest
-	(*tidemarkpb.MoveReplicaRequest)(nil),  // 49: tidemark.v1.MoveReplicaRequest
-	(*tidemarkpb.Error)(nil),               // 50: tidemark.v1.Error
-	(*tidemarkpb.PreSplitResponse)(nil),    // 51: tidemark.v1.PreSplitResponse
-	(*tidemarkpb.DrainNodeRequest)(nil),    // 52: tidemark.v1.DrainNodeRequest
+	(*PageRequest)(nil),                    // 30: tidemark.directory.v1.PageRequest
+	(*SetSettingRequest)(nil),              // 31: tidemark.directory.v1.SetSettingRequest
+	(*ServiceRequest)(nil),                 // 32: tidemark.directory.v1.ServiceRequest
+	(*RouteLookup)(nil),                    // 33: tidemark.directory.v1.RouteLookup
+	(*ServiceResponse)(nil),                // 34: tidemark.directory.v1.ServiceResponse
+	(*ShardOrder)(nil),                     // 35: tidemark.directory.v1.ShardOrder
+	(*LeadershipOffer)(nil),                // 36: tidemark.directory.v1.LeadershipOffer
+	(*AgentRequest)(nil),                   // 37: tidemark.directory.v1.AgentRequest
+	(*AgentResponse)(nil),                  // 38: tidemark.directory.v1.AgentResponse
+	(*Absence)(nil),                        // 39: tidemark.directory.v1.Absence
+	(*ShardExposure)(nil),                  // 40: tidemark.directory.v1.ShardExposure
+	(tidemarkpb.NodeState)(0),              // 41: tidemark.v1.NodeState
+	(*tidemarkpb.Span)(nil),                // 42: tidemark.v1.Span
+	(*tidemarkpb.ShardDescriptor)(nil),     // 43: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Fence)(nil),               // 44: tidemark.v1.Fence
+	(*tidemarkpb.Route)(nil),               // 45: tidemark.v1.Route
+	(*tidemarkpb.NodeAddress)(nil),         // 46: tidemark.v1.NodeAddress
+	(*recoverypb.Plan)(nil),                // 47: tidemark.recovery.v1.Plan
+	(*tidemarkpb.SetNodeStateRequest)(nil), // 48: tidemark.v1.SetNodeStateRequest
+	(*tidemarkpb.PreSplitRequest)(nil),     // 49: tidemark.v1.PreSplitRequest
+	(*tidemarkpb.MoveReplicaRequest)(nil),  // 50: tidemark.v1.MoveReplicaRequest
+	(*tidemarkpb.Error)(nil),               // 51: tidemark.v1.Error
+	(*tidemarkpb.PreSplitResponse)(nil),    // 52: tidemark.v1.PreSplitResponse
+	(*tidemarkpb.DrainNodeRequest)(nil),    // 53: tidemark.v1.DrainNodeRequest
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: tidemark.directory.v1.Founding.founders:type_name -> tidemark.directory.v1.Founder
-	40, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
+	41, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
 	6,  // 2: tidemark.directory.v1.NodeRecord.regressed_watermarks:type_name -> tidemark.directory.v1.Watermarks
 	5,  // 3: tidemark.directory.v1.NodeRecord.retention:type_name -> tidemark.directory.v1.RetentionFlags
 	3,  // 4: tidemark.directory.v1.NodeRecord.faults:type_name -> tidemark.directory.v1.FaultPeriod
 	7,  // 5: tidemark.directory.v1.Watermarks.lagging:type_name -> tidemark.directory.v1.SpanWatermark
-	41, // 6: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
+	42, // 6: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
 	6,  // 7: tidemark.directory.v1.ClusterRecord.watermarks:type_name -> tidemark.directory.v1.Watermarks
 	4,  // 8: tidemark.directory.v1.ClusterRecord.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
 	2,  // 9: tidemark.directory.v1.Record.node:type_name -> tidemark.directory.v1.NodeRecord
-	42, // 10: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
+	43, // 10: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
 	8,  // 11: tidemark.directory.v1.Record.setting:type_name -> tidemark.directory.v1.Setting
 	9,  // 12: tidemark.directory.v1.Record.cluster:type_name -> tidemark.directory.v1.ClusterRecord
 	13, // 13: tidemark.directory.v1.Record.layout:type_name -> tidemark.directory.v1.Layout
 	11, // 14: tidemark.directory.v1.Record.fences:type_name -> tidemark.directory.v1.FenceLog
-	43, // 15: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
+	44, // 15: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
 	15, // 16: tidemark.directory.v1.Layout.cells:type_name -> tidemark.directory.v1.Cell
 	14, // 17: tidemark.directory.v1.Layout.links:type_name -> tidemark.directory.v1.CellLink
 	10, // 18: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
-	44, // 19: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
-	45, // 20: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
-	46, // 21: tidemark.directory.v1.Seed.recoveries:type_name -> tidemark.recovery.v1.Plan
+	45, // 19: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
+	46, // 20: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
+	47, // 21: tidemark.directory.v1.Seed.recoveries:type_name -> tidemark.recovery.v1.Plan
 	17, // 22: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
 	20, // 23: tidemark.directory.v1.NodeSummary.verified_replicas:type_name -> tidemark.directory.v1.VerifiedReplica
 	6,  // 24: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
 	19, // 25: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
-	42, // 26: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
+	43, // 26: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
 	22, // 27: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
 	21, // 28: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
 	23, // 29: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
@@ -3762,42 +3962,43 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	6,  // 36: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
 	22, // 37: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
 	28, // 38: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
-	8,  // 39: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
-	24, // 40: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
-	2,  // 41: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
-	30, // 42: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
-	47, // 43: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
-	48, // 44: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
-	49, // 45: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
-	12, // 46: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
-	32, // 47: tidemark.directory.v1.ServiceRequest.look_up_routes:type_name -> tidemark.directory.v1.RouteLookup
-	50, // 48: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
-	17, // 49: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
-	29, // 50: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
-	51, // 51: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
-	19, // 52: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
-	21, // 53: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
-	10, // 54: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
-	2,  // 55: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
-	25, // 56: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
-	44, // 57: tidemark.directory.v1.ServiceResponse.routes:type_name -> tidemark.v1.Route
-	43, // 58: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
-	27, // 59: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
-	21, // 60: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
-	34, // 61: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
-	35, // 62: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
-	52, // 63: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
-	38, // 64: tidemark.directory.v1.AgentRequest.absences:type_name -> tidemark.directory.v1.Absence
-	50, // 65: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
-	19, // 66: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	39, // 67: tidemark.directory.v1.AgentResponse.shard_exposures:type_name -> tidemark.directory.v1.ShardExposure
-	41, // 68: tidemark.directory.v1.ShardExposure.span:type_name -> tidemark.v1.Span
-	41, // 69: tidemark.directory.v1.ShardExposure.exposed_span:type_name -> tidemark.v1.Span
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	46, // 39: tidemark.directory.v1.Feed.sources:type_name -> tidemark.v1.NodeAddress
+	8,  // 40: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
+	24, // 41: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
+	2,  // 42: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
+	31, // 43: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
+	48, // 44: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
+	49, // 45: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
+	50, // 46: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
+	12, // 47: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
+	33, // 48: tidemark.directory.v1.ServiceRequest.look_up_routes:type_name -> tidemark.directory.v1.RouteLookup
+	51, // 49: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
+	17, // 50: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
+	29, // 51: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
+	52, // 52: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
+	19, // 53: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
+	21, // 54: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
+	10, // 55: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
+	2,  // 56: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
+	25, // 57: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
+	45, // 58: tidemark.directory.v1.ServiceResponse.routes:type_name -> tidemark.v1.Route
+	44, // 59: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
+	27, // 60: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
+	21, // 61: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
+	35, // 62: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
+	36, // 63: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
+	53, // 64: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
+	39, // 65: tidemark.directory.v1.AgentRequest.absences:type_name -> tidemark.directory.v1.Absence
+	51, // 66: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
+	19, // 67: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
+	40, // 68: tidemark.directory.v1.AgentResponse.shard_exposures:type_name -> tidemark.directory.v1.ShardExposure
+	42, // 69: tidemark.directory.v1.ShardExposure.span:type_name -> tidemark.v1.Span
+	42, // 70: tidemark.directory.v1.ShardExposure.exposed_span:type_name -> tidemark.v1.Span
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -3811,7 +4012,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -63,7 +63,7 @@ func (service *Service) collectErasureEvidence(respond func(*directorypb.Service
 			evidence.Nodes = append(evidence.Nodes, described)
 		}
 		respond(&directorypb.ServiceResponse{
-			ErasureEvidence: evidence, RecordSequence: service.encodedRecords.GetLastSequence(),
+			ErasureEvidence: evidence, RecordSequence: service.catalog.GetLastSequence(),
 		})
 	})
 }

@@ -3,19 +3,20 @@ package service
 import (
 	"time"
 
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // The costs of a feed, in the unit of a Pacer.
 const (
-	hintCost            = 1
 	skippedHintsPerCost = 32
-	recordBytesPerCost  = 32
-	feedCost            = 400
+	// FeedCost is that of a feed or page without records and hints.
+	FeedCost = 400
 	// Pages shrink so that the queue's wait stays below maxFeedWait, down to minPageCost.
 	maxFeedWait = time.Second
-	minPageCost = feedCost
+	minPageCost = FeedCost
 )
 
 type waitingReport struct {
@@ -34,12 +35,17 @@ type feedQueue struct {
 // whose call has timed out.
 func (service *Service) queueFeed(report *directorypb.Report, respond func(*directorypb.ServiceResponse)) {
 	queue, node := &service.feeds, identity.NodeID(report.Summary.NodeId)
+	if node == service.options.NodeID && service.isServing() { // The root of the tree.
+		feed, _ := service.makeFeed(report, service.options.MaxPageCost)
+		respond(&directorypb.ServiceResponse{Feed: feed})
+		return
+	}
 	_, isQueued := queue.reports[node]
 	if queue.reports[node] = (waitingReport{report, respond}); isQueued {
 		return
 	}
 	queue.pacer.Submit(func() int {
-		pageCost := min(max(int(maxFeedWait.Seconds()*costPerSecond)/len(queue.reports), minPageCost), maxBurstCost)
+		pageCost := min(max(int(maxFeedWait.Seconds()*costPerSecond)/len(queue.reports), minPageCost), service.options.MaxPageCost)
 		waiting := queue.reports[node]
 		delete(queue.reports, node)
 		if !service.isServing() {
@@ -48,51 +54,79 @@ func (service *Service) queueFeed(report *directorypb.Report, respond func(*dire
 		}
 		feed, cost := service.makeFeed(waiting.report, pageCost)
 		waiting.respond(&directorypb.ServiceResponse{Feed: feed})
-		return feedCost + cost
+		return FeedCost + cost
 	})
 }
 
-// makeFeed returns the changes that the report's node lacks, until they cost pageCost: the records
-// first, and then the leader hints.
+// makeFeed returns the changes that the report's node lacks, until they cost pageCost: the settings, the other records, and then
+// the leader hints. A member of the tree gets each of the last two whole, or else its sources.
 func (service *Service) makeFeed(report *directorypb.Report, pageCost int) (feed *directorypb.Feed, cost int) {
-	feed = &directorypb.Feed{ServiceId: service.id, ErasureEpoch: service.erasureRound, ClusterLoad: service.clusterLoad}
+	node := identity.NodeID(report.Summary.NodeId)
+	feed = &directorypb.Feed{
+		ServiceId: service.id, ErasureEpoch: service.erasureRound, ClusterLoad: service.clusterLoad,
+		LastSequence: service.catalog.GetLastSequence(), LastHintSequence: service.hints.GetLastSequence(),
+	}
 	if clock := service.options.Clock; clock.HasReference() {
 		feed.ClockTimestamp = uint64(clock.GetReferenceTime())
 	}
-	check := service.nodes[identity.NodeID(report.Summary.NodeId)].addressCheck
+	check := service.nodes[node].addressCheck
 	feed.AddressFailure, feed.IsCheckingAddress = check.failure, check.isRunning
-	for record := range service.encodedRecords.ListFrom(report.RecordSequence + 1) {
-		if feed.HasMore = cost >= pageCost; feed.HasMore {
-			break
-		}
-		feed.Records = append(feed.Records, record)
-		cost += 1 + len(record)/recordBytesPerCost
-	}
-	service.options.Stats.SentRecordCount += uint64(len(feed.Records))
-	if !feed.HasMore {
-		service.nodes[identity.NodeID(report.Summary.NodeId)].sentSequence = service.catalog.GetLastSequence()
-	}
 	if report.ServiceId == service.id {
 		feed.HintSequence = report.HintSequence
 	}
-	var last *directorypb.LeaderHint
-	var skippedCount int
-	for hint := range service.hints.ListFrom(feed.HintSequence + 1) {
-		if feed.HasMore = cost+skippedCount/skippedHintsPerCost >= pageCost; feed.HasMore {
-			break
+	hasTree := version.RouteTree.IsEnabled(min(service.catalog.GetCluster().GetVersion(), report.MaxVersion))
+	makePage := service.catalog.MakeMixedPage
+	if hasTree {
+		settings := service.catalog.MakeSettingPage(report.SettingSequence, pageCost)
+		if feed.Settings, feed.HasAllSettings, cost = settings.Records, !settings.HasMore, settings.Cost; settings.HasMore {
+			feed.HasMore, feed.Horizon = true, feed.LastSequence
+			return feed, cost
 		}
-		last = hint
+		makePage = service.catalog.MakeRecordPage
+	}
+	isReferable := hasTree && !report.NeedsPages && node != service.options.NodeID
+	if isReferable {
+		pageCost = min(pageCost, service.getAffordableCost())
+	}
+	records := makePage(report.RecordSequence, pageCost)
+	if cost += records.Cost; !records.HasMore || !isReferable {
+		feed.Records, feed.Horizon, feed.HasMore = records.Records, feed.LastSequence, records.HasMore
+		service.options.Stats.SentRecordCount += uint64(len(feed.Records))
+	}
+	if !records.HasMore {
+		service.nodes[node].sentSequence = feed.LastSequence
+	}
+	if feed.HasMore {
+		return feed, cost
+	}
+	hints, hintSequence, hintCost := service.listHints(report, feed.HintSequence, pageCost)
+	hasMoreHints := hintSequence < feed.LastHintSequence
+	if !hasMoreHints || !isReferable {
+		feed.Hints, feed.HintSequence, feed.HasMore = hints, hintSequence, hasMoreHints
+	}
+	if isReferable && (records.HasMore || hasMoreHints) {
+		feed.Sources = service.listSources(node)
+	}
+	return feed, cost + hintCost
+}
+
+// listHints returns the hints that the report's node lacks, from afterSequence through lastSequence, until they cost maxCost.
+func (service *Service) listHints(report *directorypb.Report, afterSequence uint64, maxCost int) (
+	hints []*directorypb.LeaderHint, lastSequence uint64, cost int,
+) {
+	var skippedCount int
+	for hint := range service.hints.ListFrom(afterSequence + 1) {
+		if cost >= maxCost {
+			return hints, service.hints.GetSequence(identity.ShardID(hint.ShardId)) - 1, cost
+		}
 		if needsHint(report, hint) {
-			feed.Hints = append(feed.Hints, hint)
-			cost += hintCost
+			hints = append(hints, hint)
 		} else {
 			skippedCount++
 		}
+		cost = len(hints)*catalog.HintCost + skippedCount/skippedHintsPerCost
 	}
-	if last != nil {
-		feed.HintSequence = service.hints.GetSequence(identity.ShardID(last.ShardId))
-	}
-	return feed, cost + skippedCount/skippedHintsPerCost
+	return hints, service.hints.GetLastSequence(), cost
 }
 
 // needsHint is false if the report's node has hint from an earlier service. A leader gets its own hints as acknowledgements.
@@ -107,10 +141,10 @@ func needsHint(report *directorypb.Report, hint *directorypb.LeaderHint) bool {
 	}
 }
 
-// countLaggingNodes returns the number of reachable nodes that were not yet sent the record with sequence.
+// countLaggingNodes returns the number of reachable nodes that have neither reported nor been sent the record with sequence.
 func (service *Service) countLaggingNodes(sequence uint64) (count uint32) {
 	for node, state := range service.nodes {
-		if state.sentSequence < sequence && service.getSummary(node) != nil {
+		if max(state.sentSequence, state.recordSequence) < sequence && service.getSummary(node) != nil {
 			count++
 		}
 	}

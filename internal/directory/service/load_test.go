@@ -33,7 +33,7 @@ func newFleetService(process *simenv.Process) *Service {
 	transport := process.NewTransport(1, "", clock)
 	service := newService(Options{
 		Loop: process, Executor: process, Clock: clock, Store: routeStore{}, Logger: slog.New(slog.DiscardHandler),
-		RepairDelay: 5 * time.Minute, Stats: &Stats{},
+		RepairDelay: 5 * time.Minute, FanOut: 8, MaxPageCost: 2048, Stats: &Stats{},
 		PublishAddress: func(node *directorypb.NodeRecord) { transport.SetAddress(identity.NodeID(node.Id), node.Address) },
 	}, 1)
 	service.id = 1
@@ -81,7 +81,7 @@ func TestNewServiceSkipsTheHintsThatNodesHave(t *testing.T) {
 		report.ServiceId, report.HintSequence = serviceID, hintSequence
 		for hasMore := true; hasMore; {
 			feed, cost := service.makeFeed(report, costPerSecond/fleetNodeCount)
-			hintCount, totalCost, hasMore = hintCount+len(feed.Hints), totalCost+feedCost+cost, feed.HasMore
+			hintCount, totalCost, hasMore = hintCount+len(feed.Hints), totalCost+FeedCost+cost, feed.HasMore
 			report.PreviousServiceId, report.PreviousHintSequence = serviceID, hintSequence
 			report.ServiceId, report.HintSequence = feed.ServiceId, feed.HintSequence
 		}
@@ -183,7 +183,7 @@ func BenchmarkServiceStep(b *testing.B) {
 			for cost := 0; cost < maxBurstCost+int(maxCreditTime.Seconds()*costPerSecond); {
 				feed, pageCost := service.makeFeed(makeFleetReport(1), maxBurstCost)
 				_, _ = feed.MarshalVT()
-				cost += feedCost + pageCost
+				cost += FeedCost + pageCost
 			}
 		}},
 	} {

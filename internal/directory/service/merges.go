@@ -32,7 +32,6 @@ func (transaction *transaction) deleteReplacedShards() {
 
 // forgetShard drops what the service knows of a shard that the catalog has removed.
 func (service *Service) forgetShard(id identity.ShardID) {
-	service.encodedRecords.Remove(catalog.GetShardKey(id))
 	service.hints.Remove(id)
 	delete(service.usages, id)
 	delete(service.mover.moves, id)

@@ -37,6 +37,8 @@ type Options struct {
 	MaxSettingBytes  int
 	// MinClusterVersion replaces a lower cluster version in the first write.
 	MinClusterVersion uint32
+	// FanOut is the number of children of a node in the feed's tree, and MaxPageCost limits a page.
+	FanOut, MaxPageCost int
 
 	Loop     env.Loop
 	Executor env.Executor

@@ -40,8 +40,6 @@ type Service struct {
 
 	// catalog holds the committed records.
 	catalog *catalog.Catalog
-	// encodedRecords holds those that the change feed carries.
-	encodedRecords catalog.ChangeLog[catalog.Key, []byte]
 	// clusterRowTimestamp is zero if the shard has no rows yet.
 	clusterRowTimestamp uint64
 	nodesByToken        map[string]identity.NodeID
@@ -57,6 +55,7 @@ type Service struct {
 	erasureRound uint64
 	mover        *mover
 	feeds        feedQueue
+	tree         feedTree
 	lookups      Pacer
 	// roundWatermarks is the result of the last round, which may not be committed yet.
 	roundWatermarks   watermark.Map
@@ -254,7 +253,7 @@ func (service *Service) HandleRequest(request *directorypb.ServiceRequest, respo
 	case request.ReadNodeId != 0:
 		service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
 			return &directorypb.ServiceResponse{
-				Node: transaction.getNode(identity.NodeID(request.ReadNodeId)), RecordSequence: service.encodedRecords.GetLastSequence(),
+				Node: transaction.getNode(identity.NodeID(request.ReadNodeId)), RecordSequence: service.catalog.GetLastSequence(),
 			}
 		}})
 	case request.ReadSetting != "":
@@ -366,7 +365,7 @@ func (service *Service) commit(transaction *transaction, done func(isCommitted b
 		},
 	}
 	for _, record := range records {
-		encoded := encodeRecord(record)
+		encoded := catalog.EncodeRecord(record)
 		if err := transaction.checkFields(record, encoded); err != nil {
 			service.options.Logger.Error("refusing a record that the cluster version lacks", "error", err)
 			service.restart(err)
@@ -400,23 +399,13 @@ func (service *Service) commit(transaction *transaction, done func(isCommitted b
 	})
 }
 
-func encodeRecord(record *directorypb.Record) []byte {
-	encoded, err := record.MarshalVT()
-	if err != nil {
-		panic(fmt.Sprintf("encode directory record %d: %v", record.Sequence, err))
-	}
-	return encoded
-}
-
 func (service *Service) applyRecord(record *directorypb.Record) {
 	for _, id := range service.catalog.Put(record) {
 		service.forgetShard(id)
 	}
-	if record.Fences == nil {
-		service.encodedRecords.Put(catalog.GetKey(record), record.Sequence, encodeRecord(record))
-	}
 	if node := record.Node; node != nil {
 		id := identity.NodeID(node.Id)
+		service.tree.members = nil
 		service.nodesByToken[node.Token] = max(service.nodesByToken[node.Token], id)
 		service.options.PublishAddress(node)
 		if service.nodes[id] == nil {

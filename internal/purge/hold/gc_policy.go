@@ -118,7 +118,8 @@ func (manager *Manager) attemptPolicyUpdate(caller policyCaller, change func(*sh
 		}
 		retention, isFirst := getPolicyRetention(policy), policy.Version == 0
 		// Until this node's copy of the directory has the policy, its node records may be older than those that selected the retention.
-		if isFirst || options.Directory.IsLeader() && policy.Version == manager.policy.GetVersion() {
+		hasPolicy := policy.Version == manager.policy.GetVersion() && options.Directory.HasRecordsBeforeSetting(policySettingName)
+		if isFirst || options.Directory.IsLeader() && hasPolicy {
 			retention = selectRetention(retention, options.Directory.ListNodes())
 		}
 		if isTooEarly = isFirst && (retention == Retention{} || !options.Clock.HasReference()); isTooEarly {

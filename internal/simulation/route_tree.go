@@ -1,0 +1,46 @@
+package simulation
+
+import (
+	"github.com/wilvane/tidemark/internal/directory/catalog"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// One seed in routeTreeSeedDivisor has a deep tree, through which nearly every change of the directory travels in several pages.
+const (
+	routeTreeStream, routeTreeSeedDivisor = 64, 3
+	smallFeedFanOut, smallFeedPageCost    = 2, 3
+)
+
+// directoryWrite identifies a write by the sequence of its cluster record.
+type directoryWrite struct {
+	clusterID identity.ClusterID
+	sequence  uint64
+}
+
+type recordSequences map[catalog.Key]uint64
+
+// observeRecords checks that all copies have the same records when they accept one cluster record, apart from later settings.
+func (cluster *cluster) observeRecords(observed *machine) {
+	id, agent := observed.id, observed.node.Directory
+	agent.OnClusterRecord = func(clusterID identity.ClusterID, records *catalog.Copy) {
+		write, actual := directoryWrite{clusterID, records.GetCompleteSequence()}, recordSequences{}
+		for record := range records.SnapshotRecords() {
+			if record.Sequence != 0 { // It is not a founding record.
+				actual[catalog.GetKey(record)] = record.Sequence
+			}
+		}
+		expected := cluster.observed.completeCopies[write]
+		if expected == nil {
+			cluster.observed.completeCopies[write] = actual
+			return
+		}
+		for _, copies := range [][2]recordSequences{{expected, actual}, {actual, expected}} {
+			for key, sequence := range copies[0] {
+				if sequence <= write.sequence && copies[1][key] < sequence {
+					cluster.reportFailure("node %d and an earlier node have cluster record %d, but only one has record %d", id, write.sequence, sequence)
+					return
+				}
+			}
+		}
+	}
+}
