@@ -11,57 +11,18 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/recovery"
-	"github.com/wilvane/tidemark/internal/routing"
 )
 
 // shardReports holds what each node says about its replica of one shard.
 type shardReports map[identity.NodeID]*pb.ReplicaStatus
 
-// summarizeCluster derives the state of every shard from the nodes' replicas. knownRoutes covers
-// the shards of which no replica answers. plan has founded the cluster, unless it is nil.
-func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, plan *recovery.Plan, includeHealthyShards bool) *pb.ClusterStatus {
-	routes, systemRoutes := routing.NewCache(), routing.NewCache()
-	addRoute := func(route *pb.Route) {
-		if route.Shard.GetShardID().IsSystem() {
-			systemRoutes.Update(route)
-		} else {
-			routes.Update(route)
-		}
-	}
-	for _, route := range knownRoutes {
-		addRoute(route)
-	}
-	reports := map[identity.ShardID]shardReports{}
-	lossNodeIDs := map[uint64][]uint32{}
-	isReachable := map[identity.NodeID]bool{}
-	for _, node := range nodes {
-		isReachable[identity.NodeID(node.NodeId)] = node.Error == ""
-		for _, shardID := range node.LostShardIds {
-			lossNodeIDs[shardID] = append(lossNodeIDs[shardID], node.NodeId)
-		}
-		for _, replica := range node.Replicas {
-			addRoute(replica.Route)
-			shardID := replica.Route.Shard.GetShardID()
-			if reports[shardID] == nil {
-				reports[shardID] = shardReports{}
-			}
-			reports[shardID][identity.NodeID(node.NodeId)] = replica
-		}
-	}
-
-	summarize := func(route *pb.Route) *pb.ShardStatus {
-		answers := shardReports{}
-		for _, member := range route.GetShard().GetReplicas() {
-			if report := reports[route.Shard.GetShardID()][member.GetNode()]; isReachable[member.GetNode()] || report != nil {
-				answers[member.GetNode()] = report
-			}
-		}
-		return summarizeShard(route, answers, lossNodeIDs[route.GetShard().GetId()], plan)
-	}
-	cluster := &pb.ClusterStatus{Nodes: nodes, Directory: summarize(systemRoutes.Find(nil))}
+// summarize derives the state of every shard.
+func (sample *clusterSample) summarize(includeHealthyShards bool) *pb.ClusterStatus {
+	nodes, routes, systemRoutes := sample.nodes, sample.routes, sample.systemRoutes
+	cluster := &pb.ClusterStatus{Nodes: nodes, Directory: sample.describeShard(systemRoutes.Find(nil))}
 	cluster.ToleratedFailureCount = cluster.Directory.ToleratedFailureCount
 	for _, route := range systemRoutes.List(keyspan.Span{}) {
-		shard := summarize(route)
+		shard := sample.describeShard(route)
 		cluster.ToleratedFailureCount = min(cluster.ToleratedFailureCount, shard.ToleratedFailureCount)
 		if shard.Explanation != "" && route.Shard.GetShardID() != identity.DirectoryShardID {
 			cluster.Shards = append(cluster.Shards, shard)
@@ -70,12 +31,12 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, plan *rec
 			}
 		}
 	}
-	for _, segment := range routes.GetSegments(keyspan.Span{}) {
+	for segment := range routes.IterateSegments(keyspan.Span{}) {
 		route := segment.Route
 		if route == nil {
 			route = &pb.Route{Shard: &pb.ShardDescriptor{Start: segment.Span.Start, End: segment.Span.End}}
 		}
-		shard := summarize(route)
+		shard := sample.describeShard(route)
 		cluster.ShardCount++
 		cluster.ToleratedFailureCount = min(cluster.ToleratedFailureCount, shard.ToleratedFailureCount)
 		if !shard.IsAvailable {
@@ -91,8 +52,7 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, plan *rec
 		}
 	}
 	cluster.IsAvailable = cluster.UnavailableShardCount == 0
-	cluster.ReplicationFactor, cluster.Warnings = summarizeVoterCounts(len(nodes),
-		slices.Concat(systemRoutes.List(keyspan.Span{}), routes.List(keyspan.Span{})))
+	cluster.ReplicationFactor, cluster.Warnings = summarizeVoterCounts(len(nodes), sample.listRoutes())
 	cluster.Warnings = append(cluster.Warnings, listZoneWarnings(nodes, routes.List(keyspan.Span{}))...)
 	return cluster
 }
@@ -131,10 +91,9 @@ func addUnreachableLeaders(nodes []*pb.NodeStatus) {
 	}
 }
 
-// summarizeShard describes one shard. lossNodeIDs are the nodes that answer, but have lost their replica of it.
-func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32, plan *recovery.Plan) *pb.ShardStatus {
-	descriptor := route.GetShard()
-	shard := &pb.ShardStatus{Route: &pb.Route{Shard: descriptor, Term: route.GetTerm()}}
+// summarizeShard describes one shard, whose highest known term is term. lossNodeIDs are the nodes that answer, but have lost their replica of it.
+func summarizeShard(descriptor *pb.ShardDescriptor, term uint64, reports shardReports, lossNodeIDs []uint32, plan *recovery.Plan) *pb.ShardStatus {
+	shard := &pb.ShardStatus{Route: &pb.Route{Shard: descriptor, Term: term}}
 	var voterCount int
 	var waitReasons []string
 	nodeIDsByDiskFault := map[string][]uint32{}
@@ -162,7 +121,7 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 		if report.HasLostData {
 			shard.DataLossNodeIds = append(shard.DataLossNodeIds, uint32(nodeID))
 		}
-		if report.IsLeader && report.Route.Term >= route.Term {
+		if report.IsLeader && report.Route.Term >= term {
 			shard.Route.LeaderNodeId = uint32(nodeID)
 		}
 		if report.WaitReason != "" && len(waitReasons) == 0 {

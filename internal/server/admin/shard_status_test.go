@@ -5,6 +5,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wilvane/tidemark/internal/recovery"
+	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/server/admin/statuspb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -42,6 +47,16 @@ func newNodes(descriptor *pb.ShardDescriptor, states string) (nodes []*pb.NodeSt
 		nodes = append(nodes, node)
 	}
 	return nodes
+}
+
+// summarizeCluster summarizes one poll that nodes have answered.
+func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, plan *recovery.Plan, includeHealthyShards bool) *pb.ClusterStatus {
+	sample := newClusterSample(routing.NewCache(), plan)
+	sample.routes.UpdateAll(knownRoutes)
+	for _, node := range nodes {
+		sample.addReport(&statuspb.Report{Status: proto.CloneOf(node)})
+	}
+	return sample.summarize(includeHealthyShards)
 }
 
 func TestShardAvailability(t *testing.T) {
