@@ -119,6 +119,14 @@ func (call *call) releaseID() {
 // findSegment returns the route that the call needs first. The caller holds routeMutex.
 func (call *call) findSegment() routing.Segment { return call.retry.FindSegment(call.client.routes) }
 
+// getKeyIn returns the call's first key in the result of findSegment.
+func (call *call) getKeyIn(segment routing.Segment) []byte {
+	if call.retry.Operation == routing.OperationScan {
+		return segment.Span.Start
+	}
+	return call.retry.Span.Start
+}
+
 func (call *call) findRoute() *pb.Route {
 	call.client.routeMutex.RLock()
 	defer call.client.routeMutex.RUnlock()
@@ -158,6 +166,9 @@ func (call *call) selectConnection() (selected *connection, isDirect bool) {
 	node, isDirect := call.retry.SelectTarget(segment, call)
 	if leader := identity.NodeID(segment.Route.GetLeaderNodeId()); node != leader && call.IsBypassed(leader) {
 		client.connections[leader].bypassedSegment.Store(new(segment))
+	}
+	if segment.Route == nil || node != 0 && !isDirect && segment.Route.Shard.FindReplica(node) == nil { // No known replica is up.
+		client.lookups.addLookup(call.getKeyIn(segment), segment.Route)
 	}
 	if call.retry.GetPath(node).IsBypass {
 		call.recordOutage()

@@ -60,6 +60,9 @@ type Options struct {
 	UsesGRPCStream bool
 	// DialOptions are added to those of every gRPC connection. Any option implies UsesGRPCStream.
 	DialOptions []grpc.DialOption
+
+	// maxRouteCount replaces defaultMaxRouteCount in tests.
+	maxRouteCount int
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -82,6 +85,7 @@ type Client struct {
 	// The backlog behind rate limits has its own detector, so that it fails no call for another span.
 	overload, rateLimitOverload overloadDetector
 	cutoffs                     cutoffBatcher
+	lookups                     routeLookups
 
 	// binding is that of new calls. It changes under routeMutex.
 	binding atomic.Pointer[binding]
@@ -100,7 +104,7 @@ type Client struct {
 	connections map[identity.NodeID]*connection
 }
 
-// Dial returns a client once one of options.Endpoints has answered with the cluster's routes. It refuses
+// Dial returns a client once one of options.Endpoints has answered with the cluster's nodes. It refuses
 // endpoints that belong to two clusters, for which it waits up to a second for the other answers.
 // The client then uses only that cluster and its successors, whichever nodes take over its addresses.
 func Dial(ctx context.Context, options Options) (*Client, error) {
@@ -120,6 +124,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	options.MaxPendingCalls = cmp.Or(options.MaxPendingCalls, DefaultMaxPendingCalls)
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
+	options.maxRouteCount = cmp.Or(options.maxRouteCount, defaultMaxRouteCount)
 	options.TLS = security.RequireNodeName(options.TLS)
 	client := &Client{
 		options:             options,
@@ -132,6 +137,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
 	client.binding.Store(client.newBinding(recipient.MakeAncestry(options.ClusterID)))
 	client.cutoffs.batches = map[cutoffBatchKey]*cutoffBatch{}
+	client.lookups.queue = make(chan routeLookup, maxQueuedLookupCount)
 	client.monitor = newMonitor(client)
 	if err := client.loadFirstRoutes(ctx); err != nil {
 		client.cancel()
@@ -139,6 +145,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	}
 	client.goroutines.Go(client.monitor.run)
 	client.goroutines.Go(client.watchSuccessors)
+	client.goroutines.Go(client.runLookups)
 	return client, nil
 }
 
@@ -155,8 +162,7 @@ func (client *Client) loadFirstRoutes(ctx context.Context) error {
 	if failure != nil {
 		return convertError(failure, nil)
 	}
-	_, err := client.GetRoutes(ctx)
-	return err
+	return client.fetchRouteChanges(ctx)
 }
 
 // limitContext binds ctx to the present cluster, and applies Options.Timeout unless ctx has a deadline.

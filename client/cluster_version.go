@@ -12,11 +12,11 @@ func (client *Client) checkClusterVersion(ctx context.Context) error {
 	if client.hasBaselineVersion.Load() {
 		return nil
 	}
-	routes, err := client.GetRoutes(ctx)
-	if err == nil && routes.ClusterVersion < version.BaselineClusterVersion {
+	clusterVersion, err := client.fetchClusterVersion(ctx)
+	if err == nil && clusterVersion < version.BaselineClusterVersion {
 		return newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"the request needs cluster version %d, but the cluster has %d; upgrade every node and run 'tidemark upgrade finalize'",
-			version.BaselineClusterVersion, routes.ClusterVersion)
+			version.BaselineClusterVersion, clusterVersion)
 	}
 	return err
 }

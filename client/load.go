@@ -84,7 +84,7 @@ func (client *Client) Load(ctx context.Context, rows []Row, options LoadOptions)
 		}
 	}
 	if len(rows) > chunksPerNode*maxChunkRowCount {
-		client.fetchRouteChanges(ctx) // No chunk reports an old route, which only makes a node forward it.
+		_ = client.fetchRouteChanges(ctx) // No chunk reports an old route, which only makes a node forward it.
 	}
 	for candidates := groupRowsByKey(messages, template); len(candidates) > 0; {
 		firstIndexes := make([]int, len(candidates))
@@ -101,7 +101,7 @@ func (client *Client) Load(ctx context.Context, rows []Row, options LoadOptions)
 
 // loadDistinctRows loads the rows at sortedIndexes, and records their outcomes in result.
 func (client *Client) loadDistinctRows(ctx context.Context, rows []pb.Row, sortedIndexes []int, template *pb.LoadRequest, result *LoadResult) error {
-	chunksByLeader := client.divideRows(rows, sortedIndexes)
+	chunksByLeader := client.divideRows(ctx, rows, sortedIndexes)
 	if err := client.sendChunks(ctx, chunksByLeader, template); err != nil {
 		return err
 	}
@@ -160,14 +160,16 @@ func groupRowsByKey(rows []pb.Row, template *pb.LoadRequest) (groups [][]int) {
 }
 
 // divideRows groups the rows at sortedIndexes by the leader of their shard, which is zero if it is unknown.
-func (client *Client) divideRows(rows []pb.Row, sortedIndexes []int) map[identity.NodeID][]*loadChunk {
+func (client *Client) divideRows(ctx context.Context, rows []pb.Row, sortedIndexes []int) map[identity.NodeID][]*loadChunk {
 	chunksByLeader := map[identity.NodeID][]*loadChunk{}
 	var leader identity.NodeID
 	var shardSpan *keyspan.Span
+	findSegment := client.newSegmentFinder(ctx)
 	for _, index := range sortedIndexes {
 		row := &rows[index]
 		if shardSpan == nil || !shardSpan.EndsAfter(row.Key) {
-			shardSpan, leader = client.findLeader(row.Key)
+			segment := findSegment(row.Key)
+			shardSpan, leader = &segment.Span, identity.NodeID(segment.Route.GetLeaderNodeId())
 		}
 		chunks := chunksByLeader[leader]
 		if len(chunks) == 0 || len(chunks[len(chunks)-1].rows) == maxChunkRowCount || chunks[len(chunks)-1].byteCount >= maxChunkBytes {
@@ -179,13 +181,6 @@ func (client *Client) divideRows(rows []pb.Row, sortedIndexes []int) map[identit
 		chunk.byteCount += len(row.Key) + len(row.Value)
 	}
 	return chunksByLeader
-}
-
-func (client *Client) findLeader(key []byte) (shardSpan *keyspan.Span, leader identity.NodeID) {
-	client.routeMutex.RLock()
-	defer client.routeMutex.RUnlock()
-	segment := client.routes.FindSegment(key)
-	return &segment.Span, identity.NodeID(segment.Route.GetLeaderNodeId())
 }
 
 // sendChunks sets the response of every chunk, or returns the first error. It sends none unless all are valid.

@@ -123,6 +123,6 @@ func (monitor *monitor) refreshRoutes(isNeeded bool, now time.Duration) {
 		defer refresher.isRunning.Store(false)
 		ctx, cancel := context.WithTimeout(client.lifetime, routing.AttemptTimeout)
 		defer cancel()
-		client.fetchRouteChanges(ctx) // The waiting calls report their own failures.
+		_ = client.fetchRouteChanges(ctx) // The waiting calls report their own failures.
 	})
 }

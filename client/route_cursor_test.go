@@ -15,10 +15,10 @@ func TestRefreshFromAnyNodeOmitsUnchangedRoutes(t *testing.T) {
 	require.NoError(t, err)
 	defer client.Close()
 	require.Eventually(t, func() bool {
-		client.fetchRouteChanges(t.Context())
-		cursor := client.binding.Load().routeCursor.Load()
+		_ = client.fetchRouteChanges(t.Context())
+		query := client.makeRefreshQuery()
 		for _, address := range endpoints {
-			response, err := client.fetchRoutes(t.Context(), address, cursor)
+			response, err := client.fetchRoutes(t.Context(), address, query)
 			if err != nil || len(response.Routes) > 0 {
 				return false
 			}

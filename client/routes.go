@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ import (
 const (
 	// endpointDelay is how long GetRoutes waits for one address before it also tries the next.
 	endpointDelay = 100 * time.Millisecond
+	// listingDelay replaces it for a listing of all routes of a large cluster, which takes long at any address.
+	listingDelay = 2 * time.Second
 	// maxRouteAddresses limits the addresses that GetRoutes tries, besides Options.Endpoints.
 	maxRouteAddresses = 8
 )
@@ -36,16 +39,40 @@ type routeCursor struct {
 // GetRoutes returns one node's view of all shards and nodes, and updates the client's own view.
 // The client does so by itself when it needs to.
 func (client *Client) GetRoutes(ctx context.Context) (*pb.GetRoutesResponse, error) {
-	return client.fetchRoutesFromAnyNode(ctx, nil)
+	delay := endpointDelay
+	if client.lookups.isEnabled.Load() {
+		delay = listingDelay
+	}
+	return client.fetchRoutesFromAnyNode(ctx, routeQuery{}, delay)
+}
+
+// routeQuery has the fields of a GetRoutesRequest. The zero value asks for all routes.
+type routeQuery struct {
+	cursor        *routeCursor
+	maxRouteCount int
+	span          *pb.Span
+	nearKey       []byte
+}
+
+// makeRefreshQuery asks for what the client's view lacks, unless that is all routes of a large cluster.
+func (client *Client) makeRefreshQuery() routeQuery {
+	return routeQuery{cursor: client.binding.Load().routeCursor.Load(), maxRouteCount: client.options.maxRouteCount}
 }
 
 // fetchRouteChanges updates the client's view. After a failure the view stays as it is.
-func (client *Client) fetchRouteChanges(ctx context.Context) {
-	_, _ = client.fetchRoutesFromAnyNode(ctx, client.binding.Load().routeCursor.Load())
+func (client *Client) fetchRouteChanges(ctx context.Context) error {
+	_, err := client.fetchRoutesFromAnyNode(ctx, client.makeRefreshQuery(), endpointDelay)
+	return err
 }
 
-// fetchRoutesFromAnyNode returns the first result of fetchRoutes that is not an error.
-func (client *Client) fetchRoutesFromAnyNode(ctx context.Context, cursor *routeCursor) (*pb.GetRoutesResponse, error) {
+// fetchClusterVersion returns the version that one node knows.
+func (client *Client) fetchClusterVersion(ctx context.Context) (uint32, error) {
+	response, err := client.fetchRoutesFromAnyNode(ctx, routeQuery{span: pb.NewSpan(keyspan.FromKey([]byte{0}))}, endpointDelay)
+	return response.GetClusterVersion(), err
+}
+
+// fetchRoutesFromAnyNode returns the first result of fetchRoutes that is not an error. It adds an address after each delay.
+func (client *Client) fetchRoutesFromAnyNode(ctx context.Context, query routeQuery, delay time.Duration) (*pb.GetRoutesResponse, error) {
 	ctx, cancel := client.limitContext(ctx)
 	defer cancel()
 	type reply struct {
@@ -60,7 +87,7 @@ func (client *Client) fetchRoutesFromAnyNode(ctx context.Context, cursor *routeC
 			address := addresses[startedCount]
 			startedCount++
 			go func() {
-				response, err := client.fetchRoutes(ctx, address, cursor)
+				response, err := client.fetchRoutes(ctx, address, query)
 				replies <- reply{response, err}
 			}()
 		}
@@ -70,7 +97,7 @@ func (client *Client) fetchRoutesFromAnyNode(ctx context.Context, cursor *routeC
 				return reply.response, nil
 			}
 			failures = append(failures, reply.err)
-		case <-time.After(endpointDelay):
+		case <-time.After(delay):
 		}
 	}
 	failure := newError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "no endpoint returned routes: %v", errors.Join(failures...))
@@ -83,33 +110,38 @@ func (client *Client) fetchRoutesFromAnyNode(ctx context.Context, cursor *routeC
 	return nil, failure
 }
 
-// listRouteAddresses returns the endpoints and some known nodes, in random order.
+// listRouteAddresses returns the endpoints and some known nodes, in random order. In a large cluster one of the latter comes first,
+// because all clients have the same endpoints.
 func (client *Client) listRouteAddresses() []string {
 	addresses := slices.Clone(client.options.Endpoints)
-	var connections []*connection
+	var upConnections, downConnections []*connection
 	for _, connection := range client.listNodeConnections() {
 		if connection.isUp() {
-			connections = slices.Insert(connections, 0, connection)
+			upConnections = append(upConnections, connection)
 		} else {
-			connections = append(connections, connection)
+			downConnections = append(downConnections, connection)
 		}
 	}
+	connections := slices.Concat(upConnections, downConnections)
 	for _, connection := range connections[:min(len(connections), maxRouteAddresses)] {
 		if !slices.Contains(addresses, connection.address) {
 			addresses = append(addresses, connection.address)
 		}
 	}
 	rand.Shuffle(len(addresses), func(left, right int) { addresses[left], addresses[right] = addresses[right], addresses[left] })
+	if client.lookups.isEnabled.Load() && len(upConnections) > 0 {
+		first := upConnections[rand.IntN(len(upConnections))].address
+		addresses = slices.Insert(slices.DeleteFunc(addresses, func(address string) bool { return address == first }), 0, first)
+	}
 	return addresses
 }
 
-// fetchRoutes merges and returns the changes since cursor, or all routes if cursor is nil.
-func (client *Client) fetchRoutes(ctx context.Context, address string, cursor *routeCursor) (*pb.GetRoutesResponse, error) {
-	if cursor == nil {
-		cursor = &routeCursor{}
-	}
+// fetchRoutes merges and returns the answer to query.
+func (client *Client) fetchRoutes(ctx context.Context, address string, query routeQuery) (*pb.GetRoutesResponse, error) {
+	cursor := cmp.Or(query.cursor, &routeCursor{})
+	request := &pb.GetRoutesRequest{Cursor: cursor.encoded, MaxRouteCount: uint32(query.maxRouteCount), Span: query.span, NearKey: query.nearKey}
 	response, _, err := callAddress(ctx, client, []string{address}, func(ctx context.Context, channel *grpc.ClientConn) (*pb.GetRoutesResponse, error) {
-		return pb.NewKeyValueClient(channel).GetRoutes(ctx, &pb.GetRoutesRequest{Cursor: cursor.encoded})
+		return pb.NewKeyValueClient(channel).GetRoutes(ctx, request)
 	})
 	if err == nil {
 		err = response.CheckAPIVersion()
@@ -118,7 +150,7 @@ func (client *Client) fetchRoutes(ctx context.Context, address string, cursor *r
 		if len(response.Nodes) == 0 {
 			response.Nodes = cursor.nodes
 		}
-		err = client.installRoutes(response, address, true)
+		err = client.installRoutes(response, address, query.span == nil)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", address, err)
@@ -128,7 +160,7 @@ func (client *Client) fetchRoutes(ctx context.Context, address string, cursor *r
 
 // installRoutes merges the response that address sent. A known node keeps its address until it is
 // down: a node behind a proxy is reachable only at its endpoint, and the sender's view may be old.
-// isComplete tells that the response names every node with a replica.
+// isComplete tells that the response names every node with a replica, and has a cursor.
 func (client *Client) installRoutes(response *pb.GetRoutesResponse, address string, isComplete bool) error {
 	var removed []*connection
 	defer func() {
@@ -171,7 +203,12 @@ func (client *Client) installRoutes(response *pb.GetRoutesResponse, address stri
 		}
 	}
 	client.mergeRoutes(response.Routes)
-	current.routeCursor.Store(cursor)
+	if isComplete {
+		current.routeCursor.Store(cursor)
+	}
+	if response.IsPartial {
+		client.lookups.isEnabled.Store(true)
+	}
 	return nil
 }
 

@@ -65,7 +65,7 @@ func (client *Client) followSuccessor(current *binding, address string) {
 		connection.close()
 	}
 	index := slices.IndexFunc(ancestries, func(ancestry recipient.Ancestry) bool { return ancestry.Continues(latest) })
-	_, _ = client.fetchRoutes(ctx, addresses[index], nil) // After a failure, nodes forward the calls until the next refresh.
+	_, _ = client.fetchRoutes(ctx, addresses[index], client.makeRefreshQuery()) // After a failure, nodes forward the calls until the next refresh.
 }
 
 // replaceBinding makes successor the cluster of new calls, and returns the previous connections. Nodes keep their IDs,

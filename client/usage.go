@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
 )
 
 // CountResult is the exact number of rows in a span at ReadTimestamp.
@@ -29,14 +30,15 @@ func (client *Client) CountRows(ctx context.Context, span Span, options ReadOpti
 		return response.GetScan(), err
 	}
 	var firstLimit uint32
-	if _, rest := client.cutFirstShard(span.toProto()); rest != nil { // The first page then only fixes the timestamp.
+	findSegment := client.newSegmentFinder(ctx)
+	if _, rest := cutFirstShard(findSegment, span.toProto()); rest != nil { // The first page then only fixes the timestamp.
 		firstLimit = 1
 	}
 	first, err := countPage(span.toProto(), uint64(options.Timestamp), firstLimit)
 	group.SetLimit(max(1, len(client.listNodeConnections())))
 	for remaining := first.GetRemainingSpan(); remaining != nil; {
 		var part *pb.Span
-		part, remaining = client.cutFirstShard(remaining)
+		part, remaining = cutFirstShard(findSegment, remaining)
 		group.Go(func() error {
 			for part != nil {
 				page, err := countPage(part, first.ReadTimestamp, 0)
@@ -56,10 +58,8 @@ func (client *Client) CountRows(ctx context.Context, span Span, options ReadOpti
 }
 
 // cutFirstShard divides span at the end of its first known shard. rest is nil if nothing follows.
-func (client *Client) cutFirstShard(span *pb.Span) (first, rest *pb.Span) {
-	client.routeMutex.RLock()
-	defer client.routeMutex.RUnlock()
-	part := client.routes.FindEdge(span.GetKeySpan(), false).Span
+func cutFirstShard(findSegment func([]byte) routing.Segment, span *pb.Span) (first, rest *pb.Span) {
+	part := findSegment(span.Start).Span.Intersect(span.GetKeySpan())
 	if part.ContainsSpan(span.GetKeySpan()) {
 		return span, nil
 	}

@@ -3122,7 +3122,11 @@ type GetRoutesRequest struct {
 	Span *Span `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	// The cursor of an earlier response, from any node. The response may then omit the routes that have not changed since,
 	// and has no nodes if they are those of that response. It is ignored if span is set, or if the node cannot use it.
-	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Unless it is zero, limits the routes of span to this many around near_key. Without span, a listing of all routes
+	// that would exceed it is omitted, and is_partial is set. Release 0.13.0 ignores it.
+	MaxRouteCount uint32 `protobuf:"varint,3,opt,name=max_route_count,json=maxRouteCount,proto3" json:"max_route_count,omitempty"`
+	NearKey       []byte `protobuf:"bytes,4,opt,name=near_key,json=nearKey,proto3" json:"near_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3171,6 +3175,20 @@ func (x *GetRoutesRequest) GetCursor() []byte {
 	return nil
 }
 
+func (x *GetRoutesRequest) GetMaxRouteCount() uint32 {
+	if x != nil {
+		return x.MaxRouteCount
+	}
+	return 0
+}
+
+func (x *GetRoutesRequest) GetNearKey() []byte {
+	if x != nil {
+		return x.NearKey
+	}
+	return nil
+}
+
 type GetRoutesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
@@ -3194,7 +3212,9 @@ type GetRoutesResponse struct {
 	// The cluster version that the node knows. It never decreases. Releases before 0.8.0 send zero.
 	ClusterVersion uint32 `protobuf:"varint,22,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The node reaches only a minority of its peers, so a request that it holds is unlikely to succeed.
-	IsIsolated    bool `protobuf:"varint,8,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	IsIsolated bool `protobuf:"varint,8,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	// The routes are omitted because of max_route_count. The nodes and the cursor are valid.
+	IsPartial     bool `protobuf:"varint,9,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3309,6 +3329,13 @@ func (x *GetRoutesResponse) GetClusterVersion() uint32 {
 func (x *GetRoutesResponse) GetIsIsolated() bool {
 	if x != nil {
 		return x.IsIsolated
+	}
+	return false
+}
+
+func (x *GetRoutesResponse) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
 	}
 	return false
 }
@@ -3563,10 +3590,12 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"@\n" +
 	"\vNodeAddress\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"Q\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x94\x01\n" +
 	"\x10GetRoutesRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xf7\x03\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12&\n" +
+	"\x0fmax_route_count\x18\x03 \x01(\rR\rmaxRouteCount\x12\x19\n" +
+	"\bnear_key\x18\x04 \x01(\fR\anearKey\"\x96\x04\n" +
 	"\x11GetRoutesResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.tidemark.v1.NodeAddressR\x05nodes\x12\x17\n" +
@@ -3582,7 +3611,9 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"apiVersion\x12'\n" +
 	"\x0fcluster_version\x18\x16 \x01(\rR\x0eclusterVersion\x12\x1f\n" +
 	"\vis_isolated\x18\b \x01(\bR\n" +
-	"isIsolated*\xfc\x03\n" +
+	"isIsolated\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\t \x01(\bR\tisPartial*\xfc\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x19\n" +

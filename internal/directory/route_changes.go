@@ -1,13 +1,16 @@
 package directory
 
 import (
+	"iter"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/catalog"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
 )
 
-// maxChangeCount bounds the loop's time for lookups of changed shards. Listing a route in key order costs far less.
+// maxChangeCount bounds the time for lookups of changed shards. Listing a route in key order costs far less.
 const maxChangeCount = 10_000
 
 // FeedPosition tells how much of the service's feed a set of routes includes. It means the same on every node of a cluster.
@@ -21,37 +24,53 @@ func (directory *Directory) GetFeedPosition() FeedPosition {
 	return FeedPosition{directory.catalog.GetSequence(), directory.leaderLog.GetPosition()}
 }
 
-// ListRouteChanges returns the routes of the data shards whose descriptor or leader the feed has changed after position,
-// and the position of a caller that merges them. After more than maxChangeCount changes it returns all routes.
-func (directory *Directory) ListRouteChanges(position FeedPosition) ([]*pb.Route, FeedPosition) {
+// RouteChanges is a snapshot of what the feed has changed after a position. Any goroutine may read it.
+type RouteChanges struct {
+	// NextPosition is that of a caller that merges the changes.
+	NextPosition FeedPosition
+	records      iter.Seq[*directorypb.Record]
+	hints        iter.Seq[*directorypb.LeaderHint]
+	shards       catalog.ShardSnapshot
+}
+
+// SnapshotRouteChanges takes constant time.
+func (directory *Directory) SnapshotRouteChanges(position FeedPosition) *RouteChanges {
 	next := directory.GetFeedPosition()
 	next.RecordSequence = max(next.RecordSequence, position.RecordSequence)
 	if next.Hints.IsBefore(position.Hints) {
 		next.Hints = position.Hints
 	}
-	shardIDs := directory.listChangedShards(position)
-	if len(shardIDs) > maxChangeCount {
-		return directory.options.Routes.List(keyspan.Span{}), next
+	return &RouteChanges{
+		NextPosition: next, shards: directory.catalog.SnapshotShards(),
+		records: directory.catalog.SnapshotRecordsAfter(position.RecordSequence), hints: directory.leaderLog.ListAfter(position.Hints),
 	}
-	var routes []*pb.Route
+}
+
+// ListRoutes returns the routes of the data shards whose descriptor or leader has changed, from a cache of the snapshot's time.
+// It gives up after more than maxChangeCount changes.
+func (changes *RouteChanges) ListRoutes(cache *routing.Cache) (routes []*pb.Route, isComplete bool) {
+	shardIDs := changes.listShards()
+	if len(shardIDs) > maxChangeCount {
+		return nil, false
+	}
 	isListed := map[*pb.Route]bool{}
 	for _, shardID := range shardIDs {
-		descriptor := directory.catalog.GetShard(shardID)
+		descriptor := changes.shards.GetShard(shardID)
 		if descriptor == nil || shardID.IsSystem() {
 			continue
 		}
-		for _, route := range directory.options.Routes.List(descriptor.GetKeySpan()) { // The cache may be ahead of the catalog.
+		for _, route := range cache.List(descriptor.GetKeySpan()) { // The cache may be ahead of the catalog.
 			if !isListed[route] {
 				isListed[route], routes = true, append(routes, route)
 			}
 		}
 	}
-	return routes, next
+	return routes, true
 }
 
-// listChangedShards returns the shard of each change after position. It stops once it has more than maxChangeCount.
-func (directory *Directory) listChangedShards(position FeedPosition) (shardIDs []identity.ShardID) {
-	for record := range directory.catalog.ListRecordsAfter(position.RecordSequence) {
+// listShards returns the shard of each change. It stops once it has more than maxChangeCount.
+func (changes *RouteChanges) listShards() (shardIDs []identity.ShardID) {
+	for record := range changes.records {
 		if len(shardIDs) > maxChangeCount {
 			break
 		}
@@ -59,7 +78,7 @@ func (directory *Directory) listChangedShards(position FeedPosition) (shardIDs [
 			shardIDs = append(shardIDs, record.Shard.GetShardID())
 		}
 	}
-	for hint := range directory.leaderLog.ListAfter(position.Hints) {
+	for hint := range changes.hints {
 		if len(shardIDs) > maxChangeCount {
 			break
 		}

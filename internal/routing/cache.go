@@ -120,6 +120,15 @@ func (cache *Cache) IterateSegments(span keyspan.Span) iter.Seq[Segment] {
 	}
 }
 
+// IterateSegmentsBackward is IterateSegments in reverse order.
+func (cache *Cache) IterateSegmentsBackward(span keyspan.Span) iter.Seq[Segment] {
+	return func(yield func(Segment) bool) {
+		cache.segments.Descend(convertKey(cache.findLastSegment(span).Span.Start), func(_ string, segment Segment) bool {
+			return segment.Span.EndsAfter(span.Start) && yield(segment)
+		})
+	}
+}
+
 // ContainsSegment reports whether predicate holds for a segment that overlaps a non-empty span.
 func (cache *Cache) ContainsSegment(span keyspan.Span, predicate func(Segment) bool) bool {
 	for segment := range cache.IterateSegments(span) {
@@ -157,13 +166,12 @@ func (cache *Cache) ListEnds(span keyspan.Span, count int) []*pb.Route {
 			break
 		}
 	}
-	cache.segments.Descend(convertKey(cache.findLastSegment(span).Span.Start), func(_ string, segment Segment) bool {
-		isNew := len(first) == count && bytes.Compare(segment.Span.Start, first[count-1].Span.Start) > 0
-		if isNew {
-			last = append(last, segment)
+	for segment := range cache.IterateSegmentsBackward(span) {
+		if len(last) == count || bytes.Compare(segment.Span.Start, first[len(first)-1].Span.Start) <= 0 {
+			break
 		}
-		return isNew && len(last) < count
-	})
+		last = append(last, segment)
+	}
 	slices.Reverse(last)
 	return listRoutes(slices.Values(append(first, last...)))
 }

@@ -81,6 +81,11 @@ func (catalog *Catalog) SnapshotRecords() iter.Seq[*directorypb.Record] {
 	return mergeRecords(catalog.records.TakeSnapshot().ListFrom(0), catalog.settings.TakeSnapshot().ListFrom(0))
 }
 
+// SnapshotRecordsAfter is ListRecordsAfter for any goroutine.
+func (catalog *Catalog) SnapshotRecordsAfter(sequence uint64) iter.Seq[*directorypb.Record] {
+	return catalog.records.TakeSnapshot().ListFrom(sequence + 1)
+}
+
 // mergeRecords joins two lists in sequence order. settings is the short one.
 func mergeRecords(records, settings iter.Seq[*directorypb.Record]) iter.Seq[*directorypb.Record] {
 	return func(yield func(*directorypb.Record) bool) {

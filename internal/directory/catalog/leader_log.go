@@ -88,9 +88,9 @@ func (log *LeaderLog) RemoveShard(shardID identity.ShardID) { log.hints.Remove(s
 func (log *LeaderLog) GetPosition() HintPosition { return log.position }
 
 // ListAfter yields the hints that were logged after position, and possibly some earlier ones.
-// For a position before the previous service it yields all.
+// For a position before the previous service it yields all. Any goroutine may read the result.
 func (log *LeaderLog) ListAfter(position HintPosition) iter.Seq[*directorypb.LeaderHint] {
-	return log.hints.ListFrom(log.findSequence(position) + 1)
+	return log.hints.TakeSnapshot().ListFrom(log.findSequence(position) + 1)
 }
 
 // findSequence returns a sequence in log.hints that precedes every hint after position.

@@ -109,6 +109,12 @@ func (catalog *Catalog) SnapshotShards() ShardSnapshot { return ShardSnapshot{ca
 // CountShards returns the number of descriptors.
 func (snapshot ShardSnapshot) CountShards() int { return snapshot.shards.Len() }
 
+// GetShard returns the descriptor of a shard, or nil.
+func (snapshot ShardSnapshot) GetShard(shardID identity.ShardID) *pb.ShardDescriptor {
+	descriptor, _ := snapshot.shards.Get(shardID)
+	return descriptor
+}
+
 // GetShardAt returns the descriptor at index in ID order.
 func (snapshot ShardSnapshot) GetShardAt(index int) *pb.ShardDescriptor {
 	_, descriptor, _ := snapshot.shards.GetAt(index)

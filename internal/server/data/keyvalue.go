@@ -123,7 +123,8 @@ func (service *keyValueService) GetRoutes(ctx context.Context, request *pb.GetRo
 		}
 	}
 	server := service.server
-	return guard.CallOnLoop(ctx, server.Loop, func(done func(*pb.GetRoutesResponse, *pb.Error)) {
+	query := &routeQuery{request: request, user: guard.GetCaller(ctx).Name}
+	response, err := guard.CallOnLoop(ctx, server.Loop, func(done func(*pb.GetRoutesResponse, *pb.Error)) {
 		stored := server.GetIdentity()
 		response := &pb.GetRoutesResponse{ApiVersion: pb.APIVersion, NodeId: uint32(stored.NodeID), ClusterId: uint64(stored.ClusterID),
 			ClockTimestamp: uint64(server.Clock.GetPhysicalTime()), IsClockUnchecked: !server.Clock.HasEstimate()}
@@ -137,9 +138,13 @@ func (service *keyValueService) GetRoutes(ctx context.Context, request *pb.GetRo
 			response.PredecessorClusterIds = append(response.PredecessorClusterIds, plan.PredecessorId)
 			response.PredecessorEndTimestamps = append(response.PredecessorEndTimestamps, plan.StartTimestamp)
 		}
-		server.addRoutes(response, request, guard.GetCaller(ctx).Name)
+		server.snapshotRoutes(query, response.ClusterId)
 		done(response, nil)
 	})
+	if err != nil {
+		return nil, err
+	}
+	return response, server.addRoutes(ctx, response, query)
 }
 
 // serveUnary runs one request of a gRPC caller. A failed request returns its *pb.Error.

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
+)
+
+const (
+	// defaultMaxRouteCount is the number of routes in one lookup, about 100 KB. A client of a smaller cluster starts with all of them.
+	defaultMaxRouteCount = 1024
+	// maxQueuedLookupCount bounds the queue. The next call for its key repeats a lookup that was dropped.
+	maxQueuedLookupCount = 64
+)
+
+// routeLookups fetches the routes of a large cluster as calls need them, one lookup at a time. No call waits for that:
+// any node forwards a call without a route.
+type routeLookups struct {
+	// isEnabled is set once a node has omitted the routes because they are too many.
+	isEnabled atomic.Bool
+	queue     chan routeLookup
+}
+
+// routeLookup is obsolete once key no longer has staleRoute, which is nil for a key without a route.
+type routeLookup struct {
+	key        []byte
+	staleRoute *pb.Route
+}
+
+// addLookup never blocks, and does not retain key.
+func (lookups *routeLookups) addLookup(key []byte, staleRoute *pb.Route) {
+	if lookups.isEnabled.Load() && len(lookups.queue) < cap(lookups.queue) {
+		select {
+		case lookups.queue <- routeLookup{slices.Clone(key), staleRoute}:
+		default:
+		}
+	}
+}
+
+// runLookups pauses after each lookup that has not helped, as for a key that the user may not see.
+func (client *Client) runLookups() {
+	for {
+		select {
+		case <-client.lifetime.Done():
+			return
+		case lookup := <-client.lookups.queue:
+			if client.lookUpRoutes(client.lifetime, lookup) {
+				continue
+			}
+		}
+		select {
+		case <-client.lifetime.Done():
+		case <-time.After(routing.AddJitter(routing.MaxBackoff, rand.Float64())):
+		}
+		for len(client.lookups.queue) > 0 {
+			<-client.lookups.queue
+		}
+	}
+}
+
+// lookUpRoutes fetches the routes around the key of lookup, unless that is obsolete. It reports whether it is obsolete afterwards.
+func (client *Client) lookUpRoutes(ctx context.Context, lookup routeLookup) bool {
+	segment := client.findKeySegment(lookup.key)
+	if segment.Route != lookup.staleRoute {
+		return true
+	}
+	if segment.Route != nil { // Its neighbors are likely to be stale too.
+		segment.Span = keyspan.Span{}
+	}
+	ctx, cancel := context.WithTimeout(ctx, routing.AttemptTimeout)
+	defer cancel()
+	query := routeQuery{span: pb.NewSpan(segment.Span), nearKey: lookup.key, maxRouteCount: client.options.maxRouteCount}
+	_, err := client.fetchRoutesFromAnyNode(ctx, query, endpointDelay)
+	return err == nil && client.findKeySegment(lookup.key).Route != lookup.staleRoute
+}
+
+func (client *Client) findKeySegment(key []byte) routing.Segment {
+	client.routeMutex.RLock()
+	defer client.routeMutex.RUnlock()
+	return client.routes.FindSegment(key)
+}
+
+// newSegmentFinder returns findKeySegment for an operation that divides its work by shard. That waits for a missing route, until one lookup has failed.
+func (client *Client) newSegmentFinder(ctx context.Context) func(key []byte) routing.Segment {
+	looksUp := client.lookups.isEnabled.Load()
+	return func(key []byte) routing.Segment {
+		looksUp = looksUp && client.lookUpRoutes(ctx, routeLookup{key: key})
+		return client.findKeySegment(key)
+	}
+}
