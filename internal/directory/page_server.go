@@ -60,7 +60,7 @@ func (server *pageServer) serveCall(call *pageCall, onWait func()) {
 // makePage gives the hints up to half of a page, so that neither they nor the records wait for the other.
 func (server *pageServer) makePage(request *directorypb.PageRequest) (page *directorypb.Feed, cost int) {
 	page = &directorypb.Feed{}
-	// The pages of release 0.13.0 have no horizon, so an earlier cluster record could complete a copy that lacks records.
+	// The feeds before that version have no horizon, so an earlier cluster record could complete a copy that lacks records.
 	if cluster := server.catalog.GetCluster(); cluster != nil && !version.RouteTree.IsEnabled(cluster.Version) {
 		return page, 0
 	}

@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"slices"
+
 	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // One seed in routeTreeSeedDivisor has a deep tree, through which nearly every change of the directory travels in several pages.
@@ -22,7 +25,14 @@ type recordSequences map[catalog.Key]uint64
 // observeRecords checks that all copies have the same records when they accept one cluster record, apart from later settings.
 func (cluster *cluster) observeRecords(observed *machine) {
 	id, agent := observed.id, observed.node.Directory
+	oldDisks := slices.DeleteFunc(slices.Clone(cluster.machines), func(other *machine) bool { return !other.isRolledBack })
+	if len(oldDisks) > cluster.getReplicationFactor()/2 { // The directory may have lost writes that some copies have.
+		cluster.observed.completeCopies = nil
+	}
 	agent.OnClusterRecord = func(clusterID identity.ClusterID, records *catalog.Copy) {
+		if cluster.observed.completeCopies == nil || !version.RouteTree.IsEnabled(records.GetCluster().GetVersion()) {
+			return
+		}
 		write, actual := directoryWrite{clusterID, records.GetCompleteSequence()}, recordSequences{}
 		for record := range records.SnapshotRecords() {
 			if record.Sequence != 0 { // It is not a founding record.

@@ -118,6 +118,8 @@ var GatedFields = map[string]Gate{
 	"tidemark.directory.v1.ClusterRecord.bounds_erased_through": RemovedBounds,
 	"tidemark.directory.v1.ClusterRecord.bound_erasure_targets": RemovedBounds,
 
+	"tidemark.directory.v1.CacheFile.horizon": RouteTree,
+
 	"tidemark.shard.v1.RemovedBound.is_recorded":     BoundPrefixes,
 	"tidemark.shard.v1.MergeStep.KIND_MARK_BOUNDARY": BoundPrefixes,
 

@@ -45,12 +45,11 @@ func saveCopy(own *Copy) *directorypb.CacheFile {
 // listSuccessors returns the states of own after each possible page from source. Each step is also a restart.
 func (model *copyModel) listSuccessors(t *testing.T, own, source *Copy) (successors []*Copy) {
 	request := &directorypb.PageRequest{RecordSequence: own.GetSequence(), SettingSequence: own.GetSettingSequence()}
-	pages := []*directorypb.Feed{{}, {}, {Horizon: max(source.GetSequence(), source.GetHorizon())}}
+	pages := []*directorypb.Feed{{}, {}}
 	source.FillPage(pages[0], request, 1)
 	source.FillPage(pages[1], request, 100)
-	if slices.Contains(model.services, source) { // A referral has only the settings, and a feed of cluster version 6 mixes all records.
+	if slices.Contains(model.services, source) { // A referral has only the settings.
 		pages = append(pages, &directorypb.Feed{Settings: pages[1].Settings})
-		pages[2].Records = source.MakeMixedPage(request.RecordSequence, 1).Records
 	}
 	for _, page := range pages {
 		model.editPage(page)

@@ -90,7 +90,9 @@ func (service *Service) makeFeed(report *directorypb.Report, pageCost int) (feed
 	}
 	records := makePage(report.RecordSequence, pageCost)
 	if cost += records.Cost; !records.HasMore || !isReferable {
-		feed.Records, feed.Horizon, feed.HasMore = records.Records, feed.LastSequence, records.HasMore
+		if feed.Records, feed.HasMore = records.Records, records.HasMore; hasTree {
+			feed.Horizon = feed.LastSequence
+		}
 		service.options.Stats.SentRecordCount += uint64(len(feed.Records))
 	}
 	if !records.HasMore {
