@@ -51,7 +51,7 @@ Tests are in `internal/simulation`, unless a package is named.
 | Splits | A child inherits its parent's version, and a leader below 6 starts no split. `TestGoldenClusters` in `cli` replays a split that a kill interrupted, for each format. |
 | Merges | `TestOldClusterIsRaisedInEachPhaseOfAMerge`, `TestMergeAcrossARaiseKeepsOneBackupPeriod` |
 | Moves | The raise is an ordinary entry. The archive `unfinished-growth` in `cli` has a learner and a joint configuration. |
-| Cross-shard writes | `TestGoldenClusters` has unresolved ones. Seeds that begin at version 5 raise under load. |
+| Cross-shard writes | `TestGoldenClusters` has unresolved ones. Seeds that begin at version 5 raise under load; the first 300 seeds with a raise from seed 1000 on have passed. |
 | Purges and cutoffs | The same seeds, with the checker. `TestGoldenClusters` reruns named purges. |
 | Erasure | `TestManualBoundOfARowDeletedBeforeAnUpgradeLeavesEveryFile`; the seeds' scan of all files |
 | Holds, seals, loads | `TestGoldenClusters` |
@@ -67,6 +67,7 @@ Tests are in `internal/simulation`, unless a package is named.
 ## What remains
 
 - A finalized 0.12.0 has the protocol and the cluster version of 0.13.0, so nothing refuses it. That mix is untested.
-- The tests' older program is 0.13.0 with `--max-version=3`. No test runs a real one any more.
+- The tests' older program is 0.13.0 with `--max-version=3`. No test runs a real one any more. One manual run with three nodes of 0.9.0 showed the refusal,
+  the return to 0.9.0, the raise without one node, that node's refusal and return, and the finalization.
 - A frozen source that returns to old disks keeps its gap only in memory until its merge ends.
 - Two tests went with the branches that wrote their input: a successor's repository from version 4 without a base, and a merge that drops a gap below version 6. The readers of both remain.

@@ -19,30 +19,20 @@ const (
 type Gate uint32
 
 const (
-	// VersionFile adds the file "cluster-version" to the data directory.
-	VersionFile Gate = 2
 	// StrictClientFields makes a replica stop at an unknown field even within a client's message.
 	StrictClientFields Gate = 2
 	// ShardMerges lets adjacent shards merge.
 	ShardMerges Gate = 2
 	// Backups lets the cluster attach a repository, and restore one.
 	Backups Gate = 3
-	// BackupFileCutoff makes a repository's ledger record through which timestamp its files have expired.
-	BackupFileCutoff Gate = 4
 	// BackupTakeOvers records take-overs and append tokens in a repository, and the plan of a restore and the repository of a recovery in the cluster.
 	BackupTakeOvers Gate = 4
 	// RemovedBounds makes the erasure of a purge wait for the shard bounds inside it.
 	RemovedBounds Gate = 3
-	// ChangeFeeds lets a node poll its peers for the changes of their shards.
-	ChangeFeeds Gate = 3
-	// PersistentBallast keeps the ballast files while a node is stopped.
-	PersistentBallast Gate = 3
 	// RetentionPolicies lets shards store retention policies, and remove rows by them.
 	RetentionPolicies Gate = 3
 	// ExtendedWrites adds commit timestamps in keys and values, adds, and lists of preconditions.
 	ExtendedWrites Gate = 3
-	// RequestSamples lets a node ask its peers for their busiest key prefixes.
-	RequestSamples Gate = 3
 	// BoundPrefixes makes every deletion of a key that begins with a shard's start key mark that bound.
 	BoundPrefixes Gate = 4
 	// BoundWatermarks keeps the record of a removed shard bound until the cluster's erasure watermark has passed it.
@@ -53,10 +43,6 @@ const (
 	NameCutoffs Gate = 4
 	// PartialBatches records which purges had puts, and the periods whose puts a restore has lost.
 	PartialBatches Gate = 4
-	// ClockHistory makes the nodes exchange and store the cluster's elapsed time and the steps of its clocks.
-	ClockHistory Gate = 4
-	// UndoChecks adds the dry runs of loads and of undo marks, and the system row that fences a mark against revocations.
-	UndoChecks Gate = 4
 	// LoadFences makes a load skip the keys whose seal was removed after its filter.
 	LoadFences Gate = 4
 	// EarlyExposure makes a home shard commit a bound on the keys of other shards before it logs them.
@@ -73,14 +59,8 @@ const (
 	NamedVersionIDs Gate = 5
 	// SuccessorChanges lets the change files of a successor continue those of its predecessor.
 	SuccessorChanges Gate = 5
-	// MissingSpans lets the plan of a restore leave out the spans that have no base.
-	MissingSpans Gate = 6
 	// RecoveredRoles makes a recovery keep the newest roles that one of its members has a copy of.
 	RecoveredRoles Gate = 5
-	// OrderedReads makes every latest read of several shards strict, and lets it suspend the commits of their leaders.
-	OrderedReads Gate = 5
-	// StalledReads lets a leader refuse a forwarded read that would keep its sender's memory reserved behind an unresolved write.
-	StalledReads Gate = 5
 	// IndexedOrigins stores the highest origin under a record of a table's index, if a loaded version makes it differ from the timestamp.
 	IndexedOrigins Gate = 5
 	// PolicyAuthors makes a shard store who set each retention policy.
@@ -89,14 +69,8 @@ const (
 	InnerPolicyFences Gate = 5
 	// LogGaps makes a shard record the time that each recovery election skips, and pass it on to recovery plans and backup files.
 	LogGaps Gate = 6
-	// CountedStreams makes the ledger's segments record the last file of each change stream.
-	CountedStreams Gate = 6
 	// LoggedClockOffsets makes a shard log its leader's clock offset before a write, unless the directory has it.
 	LoggedClockOffsets Gate = 6
-	// ConditionalTakeOvers makes the record of a restore keep the state of the repository on which its fence depends.
-	ConditionalTakeOvers Gate = 6
-	// StaleBoundRemoval removes the bounds of the stale spans from the record of an ended restore.
-	StaleBoundRemoval Gate = 6
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that release 0.7.0 lacks, by full name.
