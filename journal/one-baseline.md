@@ -71,3 +71,5 @@ Tests are in `internal/simulation`, unless a package is named.
   the return to 0.9.0, the raise without one node, that node's refusal and return, and the finalization.
 - A frozen source that returns to old disks keeps its gap only in memory until its merge ends.
 - Two tests went with the branches that wrote their input: a successor's repository from version 4 without a base, and a merge that drops a gap below version 6. The readers of both remain.
+- An untraced lead: `TestUnfinalizedClusterContinuesItsChangeFilesWithoutTheDirectory` fails without the 14 s that its setup has always spent between the first backup and the power loss.
+  The repository's period then does not grow while the directory is down. A cluster that begins at version 6 does the same, so the raise is not the cause.
