@@ -6,7 +6,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 
 | Bug | State |
 |---|---|
-| [An abandoned merge of a purged bound makes an erasure late](abandoned-merge-delays-erasure.md) | open |
+| [An abandoned merge of a purged bound makes an erasure late](abandoned-merge-delays-erasure.md) | fixed |
 | [An abandoned purge with a seal removed the rows written since](abandoned-sealed-purge.md) | fixed |
 | [A named purge that was refused after an abort kept its name and cutoff](aborted-purge-keeps-name.md) | fixed |
 | [A file that was absent for one start erased the intact log](absent-file-erases-log.md) | fixed |

@@ -1,11 +1,6 @@
 # An abandoned merge of a purged bound makes an erasure late
 
-State: open
-
-- Group: Erasure and access
-- Trigger: The merge of a purged bound is given up shortly before the deadline, because a replica is not running
-- Effect: The purge is erased late, after a retry 10 s later
-- Workaround: Leave a margin in `--erasure-deadline`
+State: fixed
 
 **Found by:** a long run of the simulation, in seed 81087902 of `TestSeeds`. Release 0.12.0 fails it too. It was not run on real processes.
 
@@ -14,8 +9,9 @@ State: open
 **Cause:** The purge's timestamp was 23.5 s ahead of the clocks, for a reason that was not traced, so the merges of its bounds began at 27.7 s. The second was given up because one node had no running replica,
 and was repeated only 10 s later.
 
-**Fix:** None was tried.
+**Fix:** The source repeats an accepted offer after about 1 s instead of 10. A target that still runs that merge only accepts it again.
 
-**Test:** The expected failure `TestSeedWithAnAbandonedMergeErasesItsPurgeInTime` in `internal/simulation`, which runs that seed.
+**Test:** `TestAbandonedMergeOfAPurgedBoundIsRepeatedSoon` in `internal/simulation` restarts a voter just after the offer, and failed before the fix.
+It replaces the test of that seed, which changes of the loop's schedule had made pass without a fix. A first attempt, with a voter that was already down, passed without the fix: the offer is then refused, and that was always repeated soon.
 
-**Cost:** None.
+**Cost:** One message per second during such a merge.

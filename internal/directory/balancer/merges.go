@@ -22,7 +22,7 @@ const (
 	idleRateMargin = 20
 	// loadSplitLifetime is how long a split by load lasts at least, whatever becomes of the leaders' measurements.
 	loadSplitLifetime = 10 * time.Minute
-	// An offer is repeated after conflictRetryInterval if it has met another change, and otherwise after offerInterval.
+	// An offer is repeated after conflictRetryInterval if it has met another change or an erasure needs it, and otherwise after offerInterval.
 	conflictRetryInterval = time.Second
 	offerInterval         = 10 * time.Second
 	maxOfferCount         = 16
@@ -155,6 +155,8 @@ func (balancer *Balancer) sendOffer(source store.ReplicaInfo, usage *shardUsage,
 	usage.nextOfferTime = options.Clock.GetMonotonicTime() + offerInterval
 	options.Merger.SendOffer(offer, func(failure *pb.Error) {
 		switch {
+		case failure == nil && reason == mergepb.Reason_REASON_PURGED_BOUNDARY: // The target may give up the merge, and an erasure waits.
+			balancer.delayOffer(usage)
 		case failure.GetCode() != pb.ErrorCode_ERROR_CODE_CONFLICT:
 		case reason == mergepb.Reason_REASON_PURGED_BOUNDARY:
 			balancer.scheduleBoundRetry(id, usage)
