@@ -83,7 +83,8 @@ func invokeMethod(ctx context.Context, client *Client, method reflect.Method) er
 	for _, sample := range []any{"name", []byte("key"), [][]byte{[]byte("key")}, span, &batch, &pb.ScanVersionsRequest{Span: span.toProto()}} {
 		samples[reflect.TypeOf(sample)] = sample
 	}
-	samples[reflect.TypeFor[[]Span]()], samples[reflect.TypeFor[time.Duration]()] = span, time.Hour
+	samples[reflect.TypeFor[[]Span]()], samples[reflect.TypeFor[time.Duration]()] = []Span{span}, time.Hour
+	samples[reflect.TypeFor[MultiScanOptions]()] = MultiScanOptions{Limit: 1}
 	samples[reflect.TypeFor[int]()] = 1
 	client.hasBaselineVersion.Store(true)
 	samples[reflect.TypeFor[[]Row]()] = []Row{{Key: []byte("key")}}
@@ -103,7 +104,11 @@ func invokeMethod(ctx context.Context, client *Client, method reflect.Method) er
 		}
 		arguments = append(arguments, argument)
 	}
-	results := method.Func.Call(arguments)
+	callMethod := method.Func.Call
+	if method.Type.IsVariadic() {
+		callMethod = method.Func.CallSlice
+	}
+	results := callMethod(arguments)
 	if len(results) == 0 {
 		return <-callbackError
 	}
