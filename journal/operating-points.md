@@ -88,3 +88,5 @@ ordinary flushes, and hold the tombstones and receipts of that many rows. With `
 
 Every 100 ms the command evicts random 2 MiB extents of each node's tables above the limit. That needs Linux 6.5, but no privilege.
 It differs from a small machine in two ways: the kernel would keep hot pages longer, and the cache exceeds its limit between evictions.
+
+Questions for separate machines: do `fleet-peak` and `fleet-burst` compact in both releases, and does their memory distort them? Does the number of streams limit a generator that has a machine to itself?

@@ -165,7 +165,7 @@ var stageCauses = [stagetrace.StageCount]string{
 	stagetrace.Coordinate:      "Waiting for routes, cutoffs and other leaders",
 	stagetrace.WriteBatch:      "Waiting for its batch",
 	stagetrace.WriteCommit:     "Waiting for a quorum's disks and replies",
-	stagetrace.WriteApply:      "Computing",
+	stagetrace.WriteApply:      "Computing, or waiting for a worker",
 	stagetrace.WriteCrossShard: "Waiting for other shards",
 	stagetrace.ReadConfirm:     "Waiting for a quorum's replies",
 	stagetrace.ReadWait:        "Waiting for earlier writes",
@@ -178,12 +178,16 @@ func formatSpread(values []float64) []string {
 	return []string{formatNumber(getQuantile(values, 0.5)), formatNumber(getQuantile(values, 0.9)), formatNumber(getQuantile(values, 1))}
 }
 
-// formatEstimate gives only a bound for a quantile in the first bucket.
+// formatEstimate gives only a bound for a quantile in the first bucket or the last.
 func formatEstimate(stage histogram, quantile float64) string {
-	if estimate := stage.estimateMs(quantile); estimate >= 0.07 {
+	switch estimate := stage.estimateMs(quantile); {
+	case estimate < 0.07:
+		return "< 0.07"
+	case math.IsInf(estimate, 1):
+		return "> 2048"
+	default:
 		return formatNumber(estimate)
 	}
-	return "< 0.07"
 }
 
 func (table timeTable) printStages(leaders []nodeInterval) {
@@ -204,7 +208,7 @@ func (table timeTable) printSpread(title string, values []float64) {
 }
 
 func (table timeTable) printServers(role string, servers []nodeInterval, firstFigures ...serverFigure) {
-	table.printHeader(fmt.Sprintf("The %d servers %s", len(servers), role), "Half", "90%", "The last")
+	table.printHeader(fmt.Sprintf("Servers %s: %d", role, len(servers)), "Half", "90%", "The last")
 	for _, figure := range append(firstFigures, []serverFigure{
 		newRateFigure("Computing: user time, in cores", userCounter, 1),
 		newRateFigure("Sending: kernel time for packets, syncs and wake-ups, in cores", kernelCounter, 1),
@@ -220,9 +224,11 @@ func (table timeTable) printServers(role string, servers []nodeInterval, firstFi
 }
 
 func (table timeTable) printGenerators() {
-	table.printHeader(fmt.Sprintf("The %d generators", len(table.listReports())), "Half", "90%", "The last")
+	table.printHeader(fmt.Sprintf("Generators: %d", len(table.listReports())), "Half", "90%", "The last")
 	getP99 := func(latency workload.Latency) float64 { return latency.P99Ms }
 	table.printSpread("Read p99, in ms", table.listLatencies("read", getP99))
 	table.printSpread("Write p99, in ms", table.listLatencies("message", getP99))
+	table.printSpread("Of those, waiting for the generator to send: p99, in ms",
+		mapValues(table.listReports(), func(report *workload.Report) float64 { return report.SendDelayP99Ms }))
 	table.printSpread("Echo p99, in ms", table.listProbes(probe.Echo, 0.99))
 }

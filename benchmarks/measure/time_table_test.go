@@ -51,8 +51,8 @@ stage_duration_seconds_sum{stage="write_commit"} 0.55`))
 		"| `write_commit` | 5.50 | 5.66 / 16.0 | 5.00 | 9.00 | 10.0 |",
 		"| Computing: user time, in cores | 0.20 |",
 		"in cores | 0.30 |",
-		"| The 10 servers that lead |",
-		"| The 1 servers that only follow |",
+		"| Servers that lead: 10 |",
+		"| Servers that only follow: 1 |",
 		"| server-9 | 10.0 |  | 100 | 0.00 | 0.00 | 1.00 | waiting for others |",
 		"| Generator 1 | 90.0 | 8.00 | a slower machine: its own echo |",
 	} {

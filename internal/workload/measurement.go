@@ -43,6 +43,8 @@ type Measurement struct {
 	// LongestWriteMs also covers range deletes.
 	LongestWriteMs float64 `json:"longest_write_ms"`
 	RowsPerRead    float64 `json:"rows_per_read"`
+	// SendDelayP99Ms is the time from the scheduled start until the generator sent the call. The latencies include it.
+	SendDelayP99Ms float64 `json:"send_delay_p99_ms"`
 	// ErrorCount includes the three counts after it. A failed precondition is not an error.
 	ErrorCount          int64     `json:"error_count"`
 	UnknownOutcomeCount int64     `json:"unknown_outcome_count"`
@@ -59,7 +61,8 @@ func (measurement Measurement) GetLatency(operationName string) Latency {
 
 // counters accumulates the results of calls.
 type counters struct {
-	// latencies are in microseconds.
+	// latencies and sendDelays are in microseconds.
+	sendDelays                           *hdrhistogram.Histogram
 	latencies                            [operationCount]*hdrhistogram.Histogram
 	errorCounts                          [operationCount]int64
 	rowCount, readRowCount               int64
@@ -75,14 +78,15 @@ func newHistogram() *hdrhistogram.Histogram {
 }
 
 func newCounters() *counters {
-	result := &counters{}
+	result := &counters{sendDelays: newHistogram()}
 	for index := range result.latencies {
 		result.latencies[index] = newHistogram()
 	}
 	return result
 }
 
-func (counters *counters) recordCall(kind operation, latency time.Duration, rowCount int, err error) {
+func (counters *counters) recordCall(kind operation, latency, sendDelay time.Duration, rowCount int, err error) {
+	_ = counters.sendDelays.RecordValue(min(sendDelay, maxLatency).Microseconds())
 	_ = counters.latencies[kind].RecordValue(min(latency, maxLatency).Microseconds()) // It is in range.
 	switch {
 	case err == nil && kind == operationRead:
@@ -108,6 +112,7 @@ func (counters *counters) addCounters(other *counters) {
 		counters.latencies[index].Merge(histogram)
 		counters.errorCounts[index] += other.errorCounts[index]
 	}
+	counters.sendDelays.Merge(other.sendDelays)
 	counters.rowCount += other.rowCount
 	counters.readRowCount += other.readRowCount
 	counters.unknownOutcomeCount += other.unknownOutcomeCount
@@ -164,6 +169,7 @@ func (counters *counters) summarizeCalls(elapsed, cpuTime time.Duration) Measure
 	writes, reads := summarizeHistogram(pointWrites), result.Operations[operationRead]
 	result.WriteP50Ms, result.WriteP99Ms, result.ReadP50Ms, result.ReadP99Ms = writes.P50Ms, writes.P99Ms, reads.P50Ms, reads.P99Ms
 	result.LongestWriteMs = max(writes.MaxMs, result.Operations[operationRangeDelete].MaxMs)
+	result.SendDelayP99Ms = summarizeHistogram(counters.sendDelays).P99Ms
 	result.RowsPerRead = divideOrZero(float64(counters.readRowCount), float64(reads.Count-reads.ErrorCount))
 	return result
 }

@@ -232,6 +232,7 @@ func testStalledRun(t *testing.T) {
 	require.Equal(t, 2, progressCount)
 	// No read is slow itself, but those scheduled during the stall were sent late.
 	require.Greater(t, report.ReadP99Ms, 300.0)
+	require.InDelta(t, 480, report.SendDelayP99Ms, 20)
 	require.InEpsilon(t, 2.08/1.11*1000, report.RowsPerCoreSecond, 0.1)
 }
 
