@@ -187,6 +187,8 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [The reproductions of earlier bugs, run again](regression-suites-of-0.12.0.md)
 - [The reproductions of earlier bugs, run again for 0.13.0](regression-suites-of-0.13.0.md)
 - [Operating points, and PostgreSQL as the peer](operating-points.md)
+- [Where the time goes in release 0.13.0](time-table-0.13.0.md)
+- [One unreported failure in a run without faults](unreported-failure.md)
 - [Choosing the loads for the comparison with etcd](etcd-comparison.md)
 - [What real machines revealed](real-machines.md)
 - [Release 0.1.0 on many machines](fleet-of-0.1.0.md)

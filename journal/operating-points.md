@@ -89,4 +89,42 @@ ordinary flushes, and hold the tombstones and receipts of that many rows. With `
 Every 100 ms the command evicts random 2 MiB extents of each node's tables above the limit. That needs Linux 6.5, but no privilege.
 It differs from a small machine in two ways: the kernel would keep hot pages longer, and the cache exceeds its limit between evictions.
 
-Questions for separate machines: do `fleet-peak` and `fleet-burst` compact in both releases, and does their memory distort them? Does the number of streams limit a generator that has a machine to itself?
+## Repairs for 0.14.0
+
+Two points measured something else than their name says.
+
+**`saturated` measured its 1,024 calls in flight:** by Little's law, they allow 144,000 calls/s at a mean latency of 7 ms. With 8,192 calls from 24 clients and two
+generators, the same five nodes of `a886ffa1` had stored 530,000 rows/s on a 32-core machine. Those are now the point's settings, so its figures do not compare with earlier ones.
+`one-leader` has as many calls for a single node. In a first run its loop was 98% busy, and it took every write.
+
+**The fleet points never flushed,** because a node's write buffers held more than a run's rows. `--memory` is the only setting that changes this in the same way for every release.
+A compaction needs four tables in a shard, so the rows of a run must fill the buffers about four times. Single runs of `a886ffa1` follow. Counts are for all nodes and the measured 28 s.
+
+| Point | Nodes | MiB | Flushes | Compactions | Rows/s per core | |
+|---|---|---|---|---|---|---|
+| `fleet-rate` | 5 local | 512 | Some | 0 | 13,350 | Too much memory |
+| | 5 local | **256** | 3,662 | 937 | 11,130 | A second run had 3,664 and 945 |
+| | 21 servers | **256** | 10,997; 10,805 | 721; 794 | 9,610; 9,460 | Two runs |
+| | 21 servers | Default | 0 | 0 | 11,550 | |
+| `fleet-peak` | 9 servers | **1,024** | 4,962 | 372 | 21,000 | A commit of 0.14.0 had 5,010 and 373 |
+| `fleet-burst` | 21 servers | 256 | 21,249 | 5,932 | 7,650 | 675,000 calls failed |
+| | 9 servers | **512** | 5,060 | 384 | 13,480 | Write p99 of 549 ms |
+| | 9 servers | Default | 0 | 0 | 16,050 | Write p99 of 253 ms |
+
+The first attempt gave every fleet point 256 MiB. That also shrinks the caches and the budgets for requests, and at five times the rate it probably measured those. The memory now follows the rows of a run.
+
+**The points overstate the cost of flushes,** which is 16 to 18% here. A node of `fleet-rate` flushes about 90 KB 19 times a second; one with full-sized buffers would flush 16 times as much, 16 times as rarely.
+Anything that makes flushes fewer, such as larger shards, gains more here than in production. Check such a gain with `--node-memory-mib 0` too. All shards also reach their fourth table at
+about the same time, so compactions come in waves, and two releases compare only if the printed counts agree.
+
+## The generator
+
+One generator had ended at 500,000 rows/s on 13 of 32 cores. In a `perf` profile at 95,000 rows/s, where a call took 12 µs, the client's receivers had 46%, its senders 19%, and the
+goroutines that generate requests 26%. System calls were 23% and copies of pages 10%. The generator's own functions had 5% each or less, so nothing there is worth tuning.
+
+The generating goroutines were a quarter of the cores, and at most eight. Their share is already above a quarter, and grows when each call has to wake an idle thread. They are now half of the cores.
+On four cores that also ran the servers, three pairs of runs went from 102,000, 103,000 and 103,000 rows/s to 114,000, 114,000 and 104,000.
+A machine of eight cores gave 62,000 and 104,000 before, 115,000 and 129,000 after, and 92,000 and 174,000 with one goroutine per core. Its host took 32 to 60% of its time, so those runs prove nothing.
+
+**Whether this lifts the ceiling of 500,000 is not measured:** no machine with 32 free cores was at hand. `--generator-processes` avoids it in any case.
+The [slow final check](bugs/slow-final-check.md) had another cause.

@@ -632,6 +632,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [While most clocks were behind, a policy passed `--max-size`, and later removed the rows](slow-clock-passes-policy-limit.md) | fixed |
 | [An election on slow disks sometimes takes longer than its syncs explain](slow-disk-election.md) | open |
 | [Slow disks keep a purged bound from being merged away](slow-disks-block-erasure.md) | fixed |
+| [The workload's final check took over a minute](slow-final-check.md) | fixed |
 | [Reads through one slow node stalled the writes of healthy shards](slow-gateway-stalls-healthy-shards.md) | fixed |
 | [A member with a slow link delays a successor's first elections](slow-member-delays-recovery.md) | open |
 | [A reader with slow requests never finished loading the ledger of a running writer](slow-reader-never-loads-ledger.md) | partly fixed |
