@@ -217,7 +217,7 @@ func (controller *Controller) updateStarvation(view View, elapsed time.Duration)
 	own, report := view.GetNode(view.NodeID), &controller.report
 	lowest := own.Slowness
 	for _, id := range view.Cells[view.NodeID] {
-		if node := view.GetNode(id); node.canReceive() {
+		if node := view.GetNode(id); node.canReceive() && view.HasPrimaries { // A small cluster would end with two leaders.
 			lowest = min(lowest, node.Slowness)
 		}
 	}

@@ -152,7 +152,7 @@ func (planner *planner) findReason(shard Shard, home placement.Copyset, target N
 	case planner.isSpreading: // The utilizations are out of date, and the burst may need every node.
 	case target.IsStarved && source.Utilization < surgeUtilization:
 		return reasonNone
-	case source.IsStarved && !target.IsStarved && utilization < roomUtilization && (home.Contains(target.ID) || !planner.HasPrimaries):
+	case source.IsStarved && !target.IsStarved && utilization < roomUtilization && home.Contains(target.ID):
 		return reasonRelief
 	}
 	return planner.compareLoads(shard, target)
