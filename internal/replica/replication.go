@@ -147,7 +147,7 @@ func (leadership *leadership) sendAppend(follower *follower) bool {
 			return false
 		}
 		defer func() {
-			host.backlog.RecordRead(startTime, host.Loop.GetMonotonicTime(), follower.NextIndex-firstIndex)
+			host.backlog.RecordRead(startTime, host.Loop.GetMonotonicTime(), follower.NextIndex-firstIndex, host.Liveness.GetUtilization())
 		}()
 	}
 	needsSnapshot, err := replica.raft.SendAppend(follower.Progress, maxEntryCount)

@@ -5,9 +5,10 @@ import "time"
 const (
 	// MaxBacklogEntryCount bounds one read, because each entry may take a system call.
 	MaxBacklogEntryCount = 128
-	// The reads take at most one part in backlogTimeFactor of any period above backlogBurstTime.
-	backlogTimeFactor = 4
-	backlogBurstTime  = 8 * time.Millisecond
+	// Of any period above backlogBurstTime, the reads take the share that the loop's utilization leaves below backlogUtilization,
+	// within these bounds. They count towards that utilization, so they settle at half of the spare time.
+	minBacklogShare, maxBacklogShare, backlogUtilization = 0.1, 0.25, 0.8
+	backlogBurstTime                                     = 8 * time.Millisecond
 	// minBacklogEntryTime is charged for an entry whose read was faster: it is also encoded and sent.
 	minBacklogEntryTime = 2 * time.Microsecond
 	// maxBacklogReadTime keeps a pause of the process during one read from stopping all later ones.
@@ -26,8 +27,9 @@ func (limiter *BacklogLimiter) GetDelay(now time.Duration) time.Duration {
 	return limiter.nextReadTime + backlogBurstTime - now
 }
 
-// RecordRead charges a read of entryCount entries.
-func (limiter *BacklogLimiter) RecordRead(startTime, endTime time.Duration, entryCount uint64) {
+// RecordRead charges a read of entryCount entries. utilization is the recent one of the loop.
+func (limiter *BacklogLimiter) RecordRead(startTime, endTime time.Duration, entryCount uint64, utilization float64) {
 	readTime := max(endTime-startTime, time.Duration(min(entryCount, MaxBacklogEntryCount))*minBacklogEntryTime)
-	limiter.nextReadTime = max(limiter.nextReadTime, startTime-backlogBurstTime) + backlogTimeFactor*min(readTime, maxBacklogReadTime)
+	share := min(max(backlogUtilization-utilization, minBacklogShare), maxBacklogShare)
+	limiter.nextReadTime = max(limiter.nextReadTime, startTime-backlogBurstTime) + time.Duration(float64(min(readTime, maxBacklogReadTime))/share)
 }

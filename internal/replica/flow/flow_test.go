@@ -79,14 +79,17 @@ func TestHedgeTimesOneEntryUntilItCommits(t *testing.T) {
 	require.True(t, hedge.IsActive(199+hedgeDuration) && !hedge.IsActive(200+hedgeDuration))
 }
 
-func TestBacklogReadsTakeAQuarterOfTheTime(t *testing.T) {
-	var limiter BacklogLimiter
-	readCount := 0
-	for now := time.Minute; now < time.Minute+time.Second; now += limiter.GetDelay(now) {
-		limiter.RecordRead(now, now+time.Millisecond, 1)
-		now, readCount = now+time.Millisecond, readCount+1
+func TestBacklogReadsTakeAQuarterOfTheTimeOrLessOfABusyLoop(t *testing.T) {
+	for utilization, expectedCount := range map[float64]int{0: 250, 0.65: 150, 1: 100} {
+		var limiter BacklogLimiter
+		readCount := 0
+		for now := time.Minute; now < time.Minute+time.Second; now += limiter.GetDelay(now) {
+			limiter.RecordRead(now, now+time.Millisecond, 1, utilization)
+			now, readCount = now+time.Millisecond, readCount+1
+		}
+		require.InDelta(t, expectedCount, readCount, 5)
 	}
-	require.InDelta(t, 250, readCount, 5)
-	limiter.RecordRead(time.Hour, 2*time.Hour, 1)
+	var limiter BacklogLimiter
+	limiter.RecordRead(time.Hour, 2*time.Hour, 1, 0)
 	require.Zero(t, limiter.GetDelay(2*time.Hour))
 }

@@ -1,0 +1,75 @@
+package directory_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+const primaryTestNodeCount, primaryTestShardCount = 9, 72
+
+// newConcentratedFleet returns three cells whose primaries serve a light load.
+func newConcentratedFleet(t *testing.T) (_ *fleet, requestCounts []float64) {
+	fleet := newFleet(t, primaryTestNodeCount)
+	fleet.preSplit(primaryTestShardCount)
+	requestCounts = fleet.startReads(primaryTestShardCount, 2000)
+	fleet.world.RunFor(15 * time.Second)
+	require.Equal(t, 3, fleet.countServingNodes(requestCounts))
+	return fleet, requestCounts
+}
+
+// countServingNodes runs for 300 ms, and returns how many nodes had over a fiftieth of the requests.
+func (fleet *fleet) countServingNodes(requestCounts []float64) (count int) {
+	clear(requestCounts)
+	fleet.world.RunFor(300 * time.Millisecond)
+	total := 0.0
+	for _, requestCount := range requestCounts {
+		total += requestCount
+	}
+	return len(slices.DeleteFunc(slices.Clone(requestCounts), func(requestCount float64) bool { return requestCount <= total/50 }))
+}
+
+func TestFullLoopsSpreadTheCellsWithinASecond(t *testing.T) {
+	fleet, requestCounts := newConcentratedFleet(t)
+	fleet.requestCost = 2 * time.Millisecond
+	fleet.world.RunFor(700 * time.Millisecond)
+	require.Equal(t, primaryTestNodeCount, fleet.countServingNodes(requestCounts))
+	fleet.requestCost = 0
+	fleet.world.RunFor(40 * time.Second)
+	require.Equal(t, 3, fleet.countServingNodes(requestCounts))
+}
+
+func TestRestartedPrimaryGetsNoLeadershipBack(t *testing.T) {
+	fleet, requestCounts := newConcentratedFleet(t)
+	primary := fleet.nodes[slices.Index(requestCounts, slices.Max(requestCounts))]
+	fleet.isCutOff[primary.id] = true
+	fleet.world.RunFor(15 * time.Second)
+	require.Equal(t, 3, fleet.countServingNodes(requestCounts))
+	fleet.restartNodes(primary)
+	clear(fleet.isCutOff)
+	require.Zero(t, fleet.runPhase("return", func() { fleet.world.RunFor(30 * time.Second) }))
+	require.Zero(t, primary.countLeaderships())
+}
+
+func TestNodeLeadsNoShardWhileManyOfItsReplicasAreBehind(t *testing.T) {
+	fleet := newFleet(t, 5)
+	fleet.preSplit(20)
+	target := fleet.nodes[fleet.getDirectoryLeader().id%5]
+	fleet.killNodes(target)
+	fleet.world.RunFor(5 * time.Second)
+	// The replicas that one peer leads stay unverified, and the others could lead.
+	blocked := fleet.nodes[target.id%5]
+	fleet.world.SetFilter(func(from, to identity.NodeID, channel transport.Channel, _ []byte) bool {
+		return from != blocked.id || to != target.id || channel != transport.ChannelReplica
+	})
+	fleet.restartNodes(target)
+	fleet.world.RunFor(10 * time.Second)
+	require.Zero(t, target.countLeaderships())
+	fleet.world.SetFilter(nil)
+	fleet.waitUntil("the node leads its part", 10*time.Second, func() bool { return target.countLeaderships() >= 3 })
+}
