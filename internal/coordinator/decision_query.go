@@ -4,6 +4,7 @@ import (
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -29,7 +30,7 @@ func (led *ledShard) queryDecision(prepared *shard.PreparedWrite, commitBound hl
 		resolve := &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{
 			Id: prepared.Part.Id, HomeKeyHash: shardpb.HashHomeKey(prepared.HomeKey), PreparedThrough: prepared.GetLastPrepareTimestamp(),
 		}}
-		led.propose(led.queryJob, &shardpb.Command{Kind: resolve}, nil, func(shard.Result) { done(false) })
+		led.propose(led.queryJob, &shardpb.Command{Kind: resolve}, replica.DueNow, nil, func(shard.Result) { done(false) })
 	}
 	// If another shard has applied the change, FindSplitPolicy reports that before any policy runs again.
 	if prepared.Part.SealChange.GetRetention() != nil && led.coordinator.isLostKey(prepared.HomeKey) {

@@ -6,6 +6,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/stagetrace"
@@ -116,7 +117,11 @@ func (coordinator *Coordinator) handleShardRequest(from identity.NodeID, request
 }
 
 func (handler *shardHandler) proposeCommand(command *shardpb.Command) {
-	handler.coordinator.options.Store.Propose(handler.shardID, command, func(result shard.Result) {
+	urgency := replica.DueNow
+	if handler.request.IsBatched {
+		urgency = replica.DueWithBatch
+	}
+	handler.coordinator.options.Store.ProposeStep(handler.shardID, command, urgency, nil, func(result shard.Result) {
 		handler.finishCovered(result.Descriptor, &coordinatorpb.ShardResponse{
 			Error: result.Error, Timestamp: uint64(result.Timestamp), CommitLimit: uint64(result.CommitLimit),
 		})

@@ -8,6 +8,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/tombstone"
@@ -130,18 +131,20 @@ func newInterruptedError(shardID identity.ShardID) *pb.Error {
 
 // propose logs command on the shard, with retries until job is cancelled. done gets a success
 // or WRONG_SHARD. onStamp, which may be nil, gets the timestamp of each attempt.
-func (led *ledShard) propose(job *job, command *shardpb.Command, onStamp func(hlc.Timestamp), done func(shard.Result)) {
+func (led *ledShard) propose(job *job, command *shardpb.Command, urgency replica.Urgency, onStamp func(hlc.Timestamp),
+	done func(shard.Result),
+) {
 	if job.isCancelled {
 		return
 	}
 	options := &led.coordinator.options
-	options.Store.ProposeStamped(led.id, command, onStamp, func(result shard.Result) {
+	options.Store.ProposeStep(led.id, command, urgency, onStamp, func(result shard.Result) {
 		switch {
 		case job.isCancelled:
 		case result.Error == nil || result.Error.Code == pb.ErrorCode_ERROR_CODE_WRONG_SHARD:
 			done(result)
 		default:
-			options.Loop.Schedule(proposeRetryDelay, func() { led.propose(job, command, onStamp, done) })
+			options.Loop.Schedule(proposeRetryDelay, func() { led.propose(job, command, urgency, onStamp, done) })
 		}
 	})
 }

@@ -16,7 +16,21 @@ type fullBatch struct {
 	proposals []proposal
 }
 
-func (proposer *proposer) addProposal(added proposal, previousSize int) {
+// Urgency says how long a command waits for others to share its entry, its packets and its syncs.
+type Urgency uint8
+
+// The urgencies.
+const (
+	// DueNow makes an entry in this cycle.
+	DueNow Urgency = iota
+	// DueWithBatch waits for env.PhaseBatch, as a plain write does.
+	DueWithBatch
+	// DueWithNextEntry waits until the shard needs an entry for another reason, or for the next tick.
+	DueWithNextEntry
+)
+
+// addProposal follows the addition of a command to the batch, whose size was previousSize.
+func (proposer *proposer) addProposal(added proposal, previousSize int, urgency Urgency) {
 	replica := proposer.replica
 	proposer.batched = append(proposer.batched, added)
 	if added.isCrossShard {
@@ -28,11 +42,25 @@ func (proposer *proposer) addProposal(added proposal, previousSize int) {
 			proposer.startNextBatch()
 		}
 	}
-	// Other commands than plain writes are steps of longer protocols, whose waits would add up.
-	if host := replica.host; added.write == nil && !added.canWait || added.isCrossShard {
+	replica.scheduleBatch(urgency)
+}
+
+func (replica *Replica) scheduleBatch(urgency Urgency) {
+	switch host := replica.host; {
+	case urgency == DueNow:
 		replica.closeBatch()
-	} else if host.batchingLeaders.addReplica(replica) {
+	case urgency == DueWithNextEntry:
+		replica.leadership.proposer.isDueAtTick = true
+		replica.requestTick()
+	case host.batchingLeaders.addReplica(replica):
 		host.Loop.Defer(env.PhaseBatch, host.closeBatchesFunc)
+	}
+}
+
+// expediteResolutions ends the wait of the batched commands, because one may resolve a part that blocks a read.
+func (replica *Replica) expediteResolutions() {
+	if leadership := replica.leadership; leadership != nil && leadership.proposer.hasResolution {
+		replica.closeBatch()
 	}
 }
 
@@ -63,14 +91,20 @@ func (proposer *proposer) proposeBatch() {
 			full := &proposer.fullBatches[index]
 			proposer.proposeEntry(proposer.stampBatch(&full.builder, full.proposals))
 		}
-		if proposer.fullBatches, proposer.isBatchDue = nil, false; proposer.hasProposal() {
+		decisions := proposer.decisions
+		proposer.fullBatches, proposer.decisions = nil, nil
+		proposer.isBatchDue, proposer.isDueAtTick, proposer.hasResolution = false, false, false
+		if proposer.hasProposal() {
 			proposer.proposeEntry(proposer.finishEntry())
+		}
+		for index := range decisions {
+			proposer.proposeEntry(proposer.stampBatch(&decisions[index].builder, decisions[index].proposals))
 		}
 	}
 }
 
 func (proposer *proposer) hasCommands() bool {
-	return len(proposer.batched) > 0 || len(proposer.fullBatches) > 0
+	return len(proposer.batched)+len(proposer.fullBatches)+len(proposer.decisions) > 0
 }
 
 func (proposer *proposer) hasProposal() bool {

@@ -245,6 +245,9 @@ func (leadership *leadership) handleFollowerEvent(id identity.ReplicaID, event l
 // tickLeader sends heartbeats to followers that lag, and keeps ticking until none does.
 func (leadership *leadership) tickLeader(now time.Duration) {
 	replica := leadership.replica
+	if leadership.proposer.isDueAtTick {
+		replica.scheduleBatch(DueWithBatch)
+	}
 	lastIndex, commitIndex := replica.raft.GetLastIndex(), replica.raft.GetCommitIndex()
 	for _, follower := range leadership.followers {
 		isHealthy := follower.isVerified && follower.diskFlags == 0 && !follower.isLagging && !follower.needsHeartbeat

@@ -77,7 +77,7 @@ func (replica *Replica) DrainCommands(duration time.Duration) (isDrained bool) {
 	hasCommand := func(proposals []proposal) bool {
 		return slices.ContainsFunc(proposals, func(next proposal) bool { return next.write == nil || next.isCrossShard })
 	}
-	return len(proposer.fullBatches) == 0 && !hasCommand(proposer.batched) &&
+	return len(proposer.fullBatches)+len(proposer.decisions) == 0 && !hasCommand(proposer.batched) &&
 		!slices.ContainsFunc(proposer.proposed, func(entry proposedEntry) bool { return hasCommand(entry.proposals) })
 }
 

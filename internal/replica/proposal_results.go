@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -87,7 +88,7 @@ func (proposer *proposer) failProposals() {
 		failAll(entry.proposals,
 			replica.newRoutingError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "lost its leadership after logging the write"))
 	}
-	for _, unproposed := range append(proposer.fullBatches, fullBatch{proposer.batch, proposer.batched}) {
+	for _, unproposed := range slices.Concat(proposer.fullBatches, []fullBatch{{proposer.batch, proposer.batched}}, proposer.decisions) {
 		replica.host.proposalBytes -= unproposed.builder.GetSize()
 		failAll(unproposed.proposals, replica.newNotLeaderError())
 	}

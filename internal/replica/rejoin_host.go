@@ -293,7 +293,7 @@ func (proposer *proposer) proposeRejoin(action rejoin.ProposeRejoin) {
 		previousSize := proposer.batch.GetSize()
 		proposer.batch.AddCommand(makeRejoin(&shardpb.Rejoin{ReplicaId: uint64(action.Peer), Incarnation: uint64(action.Incarnation)}))
 		replica.leadership.isUrgent = true
-		proposer.addProposal(proposal{done: func(shard.Result) {}}, previousSize)
+		proposer.addProposal(proposal{done: func(shard.Result) {}}, previousSize, DueNow)
 	}
 	replica.markChanged()
 }

@@ -29,6 +29,12 @@ func (state *State) IsBriefStep(command *shardpb.Command) bool {
 	return resolve != nil && isPlainWriteWithin(state.FindPrepared(shardpb.ConvertRequestID(resolve.Id)).GetPart(), maxBriefStepBytes)
 }
 
+// HasBatchedSteps reports whether the steps of the cross-shard write request wait for the batches of their shards. Any other
+// write is large, or excludes the writes of its keys until it has finished, so that each wait would lower their throughput.
+func HasBatchedSteps(request *pb.WriteRequest) bool {
+	return isPlainWriteWithin(request, maxEarlyPrepareBytes)
+}
+
 // CanPrepareEarly reports whether the participants of request may prepare before this shard, its home, has logged it.
 // Such a write is unlikely to fail here, which would leave their parts behind, and all of its attempts have the same parts.
 func (state *State) CanPrepareEarly(request *pb.WriteRequest) bool {

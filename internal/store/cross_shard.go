@@ -10,12 +10,14 @@ import (
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
-// ProposeStamped is Propose with the onStamp of replica.Replica.ProposeStamped.
-func (store *Store) ProposeStamped(id identity.ShardID, command *shardpb.Command, onStamp func(hlc.Timestamp), done func(shard.Result)) {
+// ProposeStep is Propose with the arguments of replica.Replica.ProposeStep.
+func (store *Store) ProposeStep(id identity.ShardID, command *shardpb.Command, urgency replica.Urgency, onStamp func(hlc.Timestamp),
+	done func(shard.Result),
+) {
 	if target, failure := store.findReplica(id); failure != nil {
 		done(shard.Result{Error: failure})
 	} else {
-		target.ProposeStamped(command, onStamp, done)
+		target.ProposeStep(command, urgency, onStamp, done)
 	}
 }
 

@@ -154,7 +154,7 @@ func (store *Store) findReplica(id identity.ShardID) (*replica.Replica, *pb.Erro
 
 // Propose logs a command that does not change the descriptor, on a shard that this node leads.
 func (store *Store) Propose(id identity.ShardID, command *shardpb.Command, done func(shard.Result)) {
-	store.ProposeStamped(id, command, nil, done)
+	store.ProposeStep(id, command, replica.DueNow, nil, done)
 }
 
 // ReadState reads the state of a shard that this node leads, linearizably. If span is not nil, it

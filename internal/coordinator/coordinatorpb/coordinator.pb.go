@@ -103,6 +103,8 @@ type ShardRequest struct {
 	Request *tidemarkpb.Request `protobuf:"bytes,7,opt,name=request,proto3" json:"request,omitempty"`
 	// Log a Prepare, Order, Resolve, Cancel, GCPolicy or ChangeSeals.
 	Command *shardpb.Command `protobuf:"bytes,8,opt,name=command,proto3" json:"command,omitempty"`
+	// With command: wait for the shard's next batch.
+	IsBatched bool `protobuf:"varint,51,opt,name=is_batched,json=isBatched,proto3" json:"is_batched,omitempty"`
 	// Return the timestamp of a latest read of the shard's keys in [key, end).
 	GetReadTimestamp bool `protobuf:"varint,9,opt,name=get_read_timestamp,json=getReadTimestamp,proto3" json:"get_read_timestamp,omitempty"`
 	// Return once the shard has committed an entry at or above this timestamp.
@@ -251,6 +253,13 @@ func (x *ShardRequest) GetCommand() *shardpb.Command {
 		return x.Command
 	}
 	return nil
+}
+
+func (x *ShardRequest) GetIsBatched() bool {
+	if x != nil {
+		return x.IsBatched
+	}
+	return false
 }
 
 func (x *ShardRequest) GetGetReadTimestamp() bool {
@@ -1768,7 +1777,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xa2\x10\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xc1\x10\n" +
 	"\fShardRequest\x12\x1b\n" +
 	"\tis_system\x18\x01 \x01(\bR\bisSystem\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -1779,7 +1788,9 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12.\n" +
 	"\arequest\x18\a \x01(\v2\x14.tidemark.v1.RequestR\arequest\x124\n" +
-	"\acommand\x18\b \x01(\v2\x1a.tidemark.shard.v1.CommandR\acommand\x12,\n" +
+	"\acommand\x18\b \x01(\v2\x1a.tidemark.shard.v1.CommandR\acommand\x12\x1d\n" +
+	"\n" +
+	"is_batched\x183 \x01(\bR\tisBatched\x12,\n" +
 	"\x12get_read_timestamp\x18\t \x01(\bR\x10getReadTimestamp\x12'\n" +
 	"\x0freach_timestamp\x18< \x01(\x06R\x0ereachTimestamp\x12M\n" +
 	"\x0fcheck_unchanged\x18= \x01(\v2$.tidemark.coordinator.v1.ChangeQueryR\x0echeckUnchanged\x12P\n" +

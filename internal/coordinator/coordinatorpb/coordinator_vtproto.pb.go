@@ -237,6 +237,18 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe1
 	}
+	if m.IsBatched {
+		i--
+		if m.IsBatched {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.HasVersionOf != nil {
 		size, err := m.HasVersionOf.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2276,6 +2288,9 @@ func (m *ShardRequest) SizeVT() (n int) {
 		l = m.HasVersionOf.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsBatched {
+		n += 3
+	}
 	if m.ReachTimestamp != 0 {
 		n += 10
 	}
@@ -3762,6 +3777,26 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBatched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBatched = bool(v != 0)
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReachTimestamp", wireType)
@@ -8048,6 +8083,26 @@ func (m *ShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBatched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBatched = bool(v != 0)
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReachTimestamp", wireType)
