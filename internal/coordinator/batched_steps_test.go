@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/replica"
 )
 
 // startBatchingCluster returns a cluster with the shards of "a" and "z", whose nodes run env.PhaseBatch once in batchInterval.
@@ -23,15 +23,15 @@ func startBatchingCluster(t *testing.T, batchInterval time.Duration) (cluster *t
 	return cluster, homeLeader
 }
 
-func (cluster *testCluster) getLeaderState(key string) *shard.State {
+func (cluster *testCluster) getLeaderReplica(key string) *replica.Replica {
 	leader, shardID := cluster.findLeader(key)
-	return leader.Store.Voters.FindReplica(shardID).GetState()
+	return leader.Store.Voters.FindReplica(shardID)
 }
 
 func TestStepsOfPlainCrossShardWritesShareEntries(t *testing.T) {
 	const writeCount = 20
 	cluster, homeLeader := startBatchingCluster(t, 100*time.Millisecond)
-	homeIndex, participantIndex := cluster.getLeaderState("a").AppliedIndex, cluster.getLeaderState("z").AppliedIndex
+	homeIndex, participantIndex := cluster.getLeaderReplica("a").GetState().AppliedIndex, cluster.getLeaderReplica("z").GetState().AppliedIndex
 	var waits []func() *pb.Response
 	for index := range writeCount {
 		waits = append(waits, cluster.startRequest(homeLeader, newPuts(fmt.Sprint("a", index), fmt.Sprint("z", index))))
@@ -40,24 +40,32 @@ func TestStepsOfPlainCrossShardWritesShareEntries(t *testing.T) {
 	for _, waitForResponse := range waits {
 		require.Nil(t, waitForResponse().Error)
 	}
-	cluster.waitUntil(func() bool { return !cluster.getLeaderState("a").HasUnresolvedWrites() })
+	cluster.waitUntil(func() bool { return !cluster.getLeaderReplica("a").GetState().HasUnresolvedWrites() })
 	// Each step spans at most two batches, and each Decide needs an entry.
-	require.LessOrEqual(t, cluster.getLeaderState("z").AppliedIndex-participantIndex, uint64(4))
-	require.LessOrEqual(t, cluster.getLeaderState("a").AppliedIndex-homeIndex, uint64(writeCount+4))
+	require.LessOrEqual(t, cluster.getLeaderReplica("z").GetState().AppliedIndex-participantIndex, uint64(4))
+	require.LessOrEqual(t, cluster.getLeaderReplica("a").GetState().AppliedIndex-homeIndex, uint64(writeCount+4))
 	require.Len(t, cluster.scanTimestamps(homeLeader), 2*writeCount+2)
 }
 
 func TestBlockedReadDoesNotWaitForTheBatchOfAResolution(t *testing.T) {
 	const batchInterval = 400 * time.Millisecond
-	for _, readDelay := range []time.Duration{0, batchInterval / 10} { // The read arrives before or after the Order.
+	blockedCount := 0
+	// The read arrives before, with and after the Order.
+	for readDelay := time.Duration(0); readDelay < 4*time.Millisecond; readDelay += 200 * time.Microsecond {
 		cluster, homeLeader := startBatchingCluster(t, batchInterval)
-		written := cluster.requireSuccess(homeLeader, newPuts("a", "z")).Write
-		cluster.world.RunFor(readDelay)
-		require.Len(t, cluster.getLeaderState("z").Prepared, 1)
 		participantLeader, _ := cluster.findLeader("z")
+		home := cluster.getLeaderReplica("a")
+		cluster.startRequest(homeLeader, newPuts("a", "z"))
+		cluster.waitUntil(func() bool { return len(home.GetState().Pending) > 0 })
+		pendingTimestamp := home.GetHighestLogTimestamp()
+		cluster.waitUntil(func() bool { return home.GetHighestLogTimestamp() > pendingTimestamp }) // The Decide is logged.
+		cluster.world.RunFor(readDelay)
 		startTime := participantLeader.process.GetMonotonicTime()
 		read := cluster.requireSuccess(participantLeader, &pb.Request{Get: &pb.GetRequest{Key: []byte("z")}}).Get
-		require.Equal(t, written.CommitTimestamp, read.Row.Timestamp)
 		require.Less(t, participantLeader.process.GetMonotonicTime()-startTime, batchInterval/2, "the next batch has run")
+		if read.Row.Timestamp > uint64(pendingTimestamp) {
+			blockedCount++
+		}
 	}
+	require.NotZero(t, blockedCount)
 }

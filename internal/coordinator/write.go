@@ -34,12 +34,8 @@ func (job *job) forwardWrite(write *pb.WriteRequest, respond Responder) {
 // requires another timestamp. idTimestamp is that timestamp, or zero.
 func (job *job) sendWrite(original *pb.WriteRequest, cutoff, idTimestamp uint64, respond Responder) {
 	coordinator, startTime := job.coordinator, job.getTime()
-	write := &pb.WriteRequest{
-		Id: original.Id, LowestUnansweredSequence: original.LowestUnansweredSequence, AfterTimestamp: original.AfterTimestamp,
-		Mutations: original.Mutations, RangeDeletes: original.RangeDeletes, Cutoff: cutoff,
-		Precondition: original.Precondition, Purge: original.Purge, HomePosition: original.HomePosition, SealChange: original.SealChange,
-		Preconditions: original.Preconditions, Plan: original.Plan,
-	}
+	write := shardpb.CopyAllFields(original)
+	write.Cutoff = cutoff
 	if original.Id == nil {
 		write.Id = &pb.RequestId{ClientId: coordinator.clientID, Timestamp: cmp.Or(idTimestamp, uint64(coordinator.options.Clock.GetPhysicalTime()))}
 		write.Id.Sequence, write.LowestUnansweredSequence = coordinator.sequencer.Issue()

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -15,6 +16,7 @@ const (
 	tagDecide  = 3<<3 | byte(protowire.BytesType)
 	tagResolve = 4<<3 | byte(protowire.BytesType)
 	tagFinish  = 5<<3 | byte(protowire.BytesType)
+	tagOrder   = 15<<3 | byte(protowire.BytesType)
 )
 
 // commandDecoder reuses the messages that applying a two-phase commit does not retain.
@@ -26,10 +28,20 @@ type commandDecoder struct {
 	decideKind  shardpb.Command_Decide
 	resolveKind shardpb.Command_Resolve
 	finishKind  shardpb.Command_Finish
+	orderKind   shardpb.Command_Order
+	order       shardpb.Order
 	prepare     shardpb.Prepare
 	decide      shardpb.Decide
 	resolve     shardpb.Resolve
 	finish      shardpb.Finish
+}
+
+// unusedDecoders holds zeroed decoders.
+var unusedDecoders = sync.Pool{New: func() any { return new(commandDecoder) }}
+
+func (decoder *commandDecoder) release() {
+	*decoder = commandDecoder{}
+	unusedDecoders.Put(decoder)
 }
 
 // decodeCommand decodes a command of either encoding. The result does not alias body, and is valid
@@ -52,6 +64,9 @@ func (decoder *commandDecoder) decodeCommand(encoding byte, body []byte) (_ *sha
 		decoder.decide, decoder.decideKind.Decide, command.Kind = shardpb.Decide{Id: &decoder.id}, &decoder.decide, &decoder.decideKind
 	case body[0] == tagResolve:
 		decoder.resolve, decoder.resolveKind.Resolve, command.Kind = shardpb.Resolve{Id: &decoder.id}, &decoder.resolve, &decoder.resolveKind
+	case body[0] == tagOrder:
+		decoder.resolve, decoder.order = shardpb.Resolve{Id: &decoder.id}, shardpb.Order{Resolve: &decoder.resolve}
+		decoder.orderKind.Order, command.Kind = &decoder.order, &decoder.orderKind
 	case body[0] == tagFinish:
 		decoder.finish, decoder.finishKind.Finish, command.Kind = shardpb.Finish{Id: &decoder.id}, &decoder.finish, &decoder.finishKind
 	}

@@ -79,9 +79,9 @@ func overlapsTime(gap *shardpb.LogGap, after, through hlc.Timestamp) bool {
 	return gap.StartTimestamp < uint64(through) && uint64(after) < gap.EndTimestamp
 }
 
-// recordLogGap precedes the entry with firstTimestamp.
+// recordLogGap precedes the entry with firstTimestamp, if the last applied timestamp is that of a recovery election.
 func (state *State) recordLogGap(firstTimestamp hlc.Timestamp) {
-	if state.Rejoins.GetTimestamp(0) != state.HighestTimestamp || state.Descriptor.GetShardID().IsSystem() {
+	if state.Descriptor.GetShardID().IsSystem() {
 		return
 	}
 	var preparedPurges []string

@@ -32,6 +32,13 @@ func MustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
 	return encoded
 }
 
+// CopyAllFields returns a shallow copy of write.
+func CopyAllFields(write *pb.WriteRequest) *pb.WriteRequest {
+	copied := CopyWrite(write, write.Id, write.LowestUnansweredSequence, write.Cutoff)
+	copied.HomePosition, copied.SealChange, copied.Plan = write.HomePosition, write.SealChange, write.Plan
+	return copied
+}
+
 // CopyWrite returns a write that shares the operations of write, and has another ID and cutoff.
 func CopyWrite(write *pb.WriteRequest, id *pb.RequestId, lowestUnanswered, cutoff uint64) *pb.WriteRequest {
 	return &pb.WriteRequest{

@@ -18,6 +18,8 @@ import (
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
+const typicalMutationCount = 8
+
 // ConvertRequestID returns the comparable form of id.
 func ConvertRequestID(id *pb.RequestId) tombstone.RequestID {
 	return tombstone.RequestID{ClientID: id.GetClientId(), Sequence: id.GetSequence(), Timestamp: hlc.Timestamp(id.GetTimestamp())}
@@ -71,6 +73,9 @@ func ClipWrite(request *pb.WriteRequest, span keyspan.Span) *pb.WriteRequest {
 	part := NewEmptyPart(request)
 	for _, mutation := range request.GetMutations() {
 		if MayWriteIn(request, mutation, span) {
+			if part.Mutations == nil {
+				part.Mutations = make([]*pb.Mutation, 0, min(len(request.Mutations), typicalMutationCount))
+			}
 			part.Mutations = append(part.Mutations, mutation)
 		}
 	}
@@ -138,6 +143,11 @@ func (prepared *PreparedWrite) GetRequestID() tombstone.RequestID {
 // SortPart replaces the part by a copy whose mutations are in key order, derives StampedSpans, and returns prepared.
 func (prepared *PreparedWrite) SortPart() *PreparedWrite {
 	prepared.Part = ClipWrite(prepared.Part, keyspan.Span{})
+	return prepared.SortOwnPart()
+}
+
+// SortOwnPart is SortPart for a result of ClipWrite that nothing else refers to.
+func (prepared *PreparedWrite) SortOwnPart() *PreparedWrite {
 	slices.SortFunc(prepared.Part.GetMutations(), func(left, right *pb.Mutation) int { return bytes.Compare(left.Key, right.Key) })
 	prepared.StampedSpans = prepared.listStampedSpans()
 	return prepared
