@@ -5,6 +5,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/replica/flow"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
@@ -154,6 +155,8 @@ func (proposer *proposer) stampBatch(builder *shard.EntryBuilder, proposals []pr
 func (proposer *proposer) proposeEntry(data []byte) {
 	replica := proposer.replica
 	replica.raft.Propose(data)
+	proposed := flow.TimedEntry{Index: replica.raft.GetLastIndex(), Time: replica.host.Loop.GetCycleTime()}
+	replica.leadership.commitTimer.RecordProposal(proposed, replica.raft.GetCommitIndex())
 	for _, follower := range replica.leadership.followers {
 		follower.batch.AddEntry(len(data))
 	}

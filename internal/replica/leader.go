@@ -54,7 +54,7 @@ type leadership struct {
 	peersVersion       uint64
 	// hasLazyFollowers is set while the prompt followers are enough for a majority.
 	hasLazyFollowers bool
-	hedge            flow.Hedge
+	commitTimer      flow.CommitTimer
 
 	confirmation     confirmationState
 	nextTransferTime time.Duration
@@ -92,8 +92,10 @@ type follower struct {
 	liveTime     time.Duration
 	confirmation readindex.Follower
 	peer         *peer
-	// isPrompt is set on the neighbors, and on the followers that stand in for them.
-	isNeighbor, isPrompt bool
+	// preference is its index in preferredFollowers, or math.MaxInt. The first ones are the neighbors.
+	preference int
+	isNeighbor bool
+	prompt     [flow.ExchangeCount]promptState
 	// isCounted is set while the follower is a part of its peer's count of voters.
 	isCounted bool
 	// The eager append that ended at sampleIndex, unless that is zero, was sent at sampleTime.
@@ -182,8 +184,9 @@ func (leadership *leadership) recordFollowerResponse(message *Message) {
 	follower.commitIndex = max(follower.commitIndex, response.CommitIndex)
 	if response.Type == raft.AppendResponse && !response.IsRejected && response.Index > follower.MatchIndex {
 		follower.progressTime = leadership.replica.host.Loop.GetCycleTime()
-		if follower.sampleIndex != 0 && response.Index >= follower.sampleIndex {
-			leadership.replica.host.peers.RecordLatency(&follower.peer.Peer, follower.progressTime-follower.sampleTime)
+		latency := &follower.peer.Latencies[flow.Append]
+		if latency.IsLate = false; follower.sampleIndex != 0 && response.Index >= follower.sampleIndex {
+			leadership.replica.host.hedger.latencies[flow.Append].RecordLatency(latency, follower.progressTime-follower.sampleTime)
 			follower.sampleIndex = 0
 		}
 	}
@@ -256,9 +259,6 @@ func (leadership *leadership) tickLeader(now time.Duration) {
 		isLive := replica.isLive(follower.ID)
 		if isLive {
 			follower.liveTime = now
-			if follower.sampleIndex != 0 {
-				replica.host.peers.RecordOverdue(&follower.peer.Peer, now-follower.sampleTime)
-			}
 		}
 		if isCurrent || !isLive {
 			follower.progressTime = now

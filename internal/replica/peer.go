@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica/flow"
 	"github.com/wilvane/tidemark/internal/replica/readindex"
@@ -10,6 +12,9 @@ import (
 type peer struct {
 	flow.Peer
 	confirmation readindex.Peer
+	// The request for sampleRound, unless that is zero, was sent at sampleTime.
+	sampleRound uint64
+	sampleTime  time.Duration
 	// succeededLeaders are the leaderships whose first successor is on this peer, in no order.
 	succeededLeaders []*leadership
 }

@@ -17,7 +17,6 @@ const (
 // hostQueues is the work that waits for a phase of the cycle or for a timer.
 type hostQueues struct {
 	batchingLeaders replicaQueue
-	lazyLeaders     replicaQueue
 	// throttledLeaders wait for the backlog's limit.
 	throttledLeaders  replicaQueue
 	deferringReplicas [deferralPhaseCount]replicaQueue
@@ -35,7 +34,7 @@ type hostQueues struct {
 
 func (host *Host) initializeQueues() {
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
-	host.throttledLeaders.membershipBit, host.lazyLeaders.membershipBit, host.batchingLeaders.membershipBit = 8, 16, 128
+	host.throttledLeaders.membershipBit, host.batchingLeaders.membershipBit = 8, 128
 	host.activeReplicas.membershipBit = 1 << 15
 	host.closeBatchesFunc = func() { host.batchingLeaders.drainReplicas((*Replica).closeBatch) }
 	for phase := range host.deferringReplicas {

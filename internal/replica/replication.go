@@ -3,19 +3,14 @@ package replica
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica/flow"
 	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
-const (
-	// maxEagerLagEntries excludes a neighbor that has returned and is catching up.
-	maxEagerLagEntries = 128
-	// hedgeCheckInterval is the period at which a leader with lazy followers checks for late responses.
-	hedgeCheckInterval = 10 * time.Millisecond
-)
+// maxEagerLagEntries excludes a neighbor that has returned and is catching up.
+const maxEagerLagEntries = 128
 
 // countVoters adds the voting followers to their peers' counts if isLeading, and otherwise removes them.
 func (leadership *leadership) countVoters(isLeading bool) {
@@ -42,39 +37,24 @@ func (leadership *leadership) chooseNeighbors() (isChanged bool) {
 	flow.SortByPreference(&replica.host.peers, preferred, func(follower *follower) *flow.Peer { return &follower.peer.Peer })
 	leadership.preferredFollowers, leadership.peersVersion = preferred, replica.host.peers.GetVersion()
 	for _, follower := range leadership.followers {
-		isNeighbor := slices.Contains(preferred[:min(len(preferred), flow.NeighborCount)], follower)
-		isChanged = isChanged || isNeighbor != follower.isNeighbor
-		follower.isNeighbor, follower.isPrompt = isNeighbor, isNeighbor || follower.isPrompt
+		if follower.preference = slices.Index(preferred, follower); follower.preference < 0 {
+			follower.preference = math.MaxInt
+		}
+		isNeighbor := follower.preference < flow.NeighborCount
+		isChanged, follower.isNeighbor = isChanged || isNeighbor != follower.isNeighbor, isNeighbor
 	}
 	return isChanged
 }
 
-// chooseEagerFollowers selects, for one cycle, the fewest preferred followers that include a responsive quorum.
+// chooseEagerFollowers selects the followers that get the next entries at once.
 func (leadership *leadership) chooseEagerFollowers() {
 	replica := leadership.replica
-	peers, commitIndex := &replica.host.peers, replica.raft.GetCommitIndex()
-	if leadership.peersVersion != peers.GetVersion() && leadership.chooseNeighbors() {
-		leadership.rankSuccessors()
-	}
-	for _, follower := range leadership.followers {
-		follower.isPrompt = follower.isNeighbor
-	}
-	isResponsive := func(follower *follower) bool {
-		return follower.isPrompt && follower.isVerified && follower.MatchIndex+maxEagerLagEntries >= commitIndex &&
-			follower.diskFlags == 0 && !peers.IsSlow(&follower.peer.Peer)
-	}
-	hasQuorum := leadership.hasQuorumOf(isResponsive)
-	for index := flow.NeighborCount; !hasQuorum && index < len(leadership.preferredFollowers); index++ {
-		leadership.preferredFollowers[index].isPrompt = true
-		hasQuorum = leadership.hasQuorumOf(isResponsive)
-	}
-	leadership.hasLazyFollowers = hasQuorum && leadership.isReady && !leadership.isUrgent &&
-		replica.raft.GetAnnouncedIndex() < replica.state.AppliedIndex && replica.raft.GetTransferTarget() == 0 &&
-		!leadership.hedge.IsActive(replica.host.Loop.GetCycleTime())
+	leadership.hasLazyFollowers = leadership.choosePromptFollowers(flow.Append) && leadership.isReady && !leadership.isUrgent &&
+		replica.raft.GetAnnouncedIndex() < replica.state.AppliedIndex && replica.raft.GetTransferTarget() == 0
 }
 
 func (leadership *leadership) isEager(follower *follower) bool {
-	return !leadership.hasLazyFollowers || follower.isPrompt || !follower.isVerified
+	return !leadership.hasLazyFollowers || follower.prompt[flow.Append].isSet || follower.isNeighbor || !follower.isVerified
 }
 
 // IsLazyFollower reports whether this replica leads, and has a responsive quorum without the replica id.
@@ -98,7 +78,8 @@ func (leadership *leadership) sendAppends() {
 		isLazy := !leadership.isEager(follower) && follower.State == raft.Replicating
 		decision := follower.batch.Decide(isLazy, follower.NextIndex-1, replica.raft.GetLastIndex(), replica.raft.GetCommitIndex())
 		if decision != flow.SendNow && replica.raft.GetCommitIndex() < replica.raft.GetLastIndex() {
-			leadership.requestHedgeCheck()
+			replica.host.hedger.committingLeaders.addReplica(replica)
+			replica.host.hedger.recordRequests(flow.Append)
 		}
 		if decision == flow.Hold {
 			replica.requestDeferredWork()
@@ -177,28 +158,14 @@ func (leadership *leadership) releaseHeldAppends() {
 	}
 }
 
-func (leadership *leadership) requestHedgeCheck() {
-	replica := leadership.replica
-	if host := replica.host; host.lazyLeaders.addReplica(replica) {
-		host.Loop.Schedule(hedgeCheckInterval, func() { host.lazyLeaders.drainReplicas(checkHedge) })
-	}
-}
-
-func checkHedge(replica *Replica) {
-	leadership := replica.leadership
-	if leadership == nil {
-		return
-	}
-	now, limit := replica.host.Loop.GetCycleTime(), replica.host.peers.GetLatencyLimit()
-	commitIndex, lastIndex := replica.raft.GetCommitIndex(), replica.raft.GetLastIndex()
-	switch {
-	case leadership.hedge.MeasureDelay(commitIndex, lastIndex, now) >= limit,
-		leadership.confirmation.isOverdue(now, limit+hedgeCheckInterval/2):
-		replica.host.stats.Hedges++
-		leadership.hedge.Start(now)
-		leadership.makeAllFollowersEager()
-	case commitIndex < lastIndex, leadership.confirmation.hasRound():
-		leadership.requestHedgeCheck()
+// hedgeAppends sends the followers that stand in for late ones the entries that they lack.
+func (leadership *leadership) hedgeAppends() {
+	leadership.chooseEagerFollowers()
+	now := leadership.replica.host.Loop.GetCycleTime()
+	for _, follower := range leadership.followers {
+		if prompt := follower.prompt[flow.Append]; prompt.isSet && prompt.startTime == now {
+			leadership.expediteAppends(follower)
+		}
 	}
 }
 
@@ -206,11 +173,15 @@ func checkHedge(replica *Replica) {
 func (leadership *leadership) makeAllFollowersEager() {
 	leadership.hasLazyFollowers = false
 	for _, follower := range leadership.followers {
-		if follower.batch.IsHeld() {
-			leadership.releaseAppends(follower, false)
-		} else if follower.batch.IsLazy() && follower.MatchIndex < leadership.replica.raft.GetLastIndex() {
-			leadership.sendHeartbeat(follower.ID) // A lazy append or its response leaves with it.
-		}
+		leadership.expediteAppends(follower)
 	}
 	leadership.replica.repeatConfirmation()
+}
+
+func (leadership *leadership) expediteAppends(follower *follower) {
+	if follower.batch.IsHeld() {
+		leadership.releaseAppends(follower, false)
+	} else if follower.batch.IsLazy() && follower.MatchIndex < leadership.replica.raft.GetLastIndex() {
+		leadership.sendHeartbeat(follower.ID) // A lazy append or its response leaves with it.
+	}
 }

@@ -4,7 +4,7 @@ package replica
 type Stats struct {
 	// BacklogPauses counts the waits of the reads for lagging followers.
 	BacklogPauses uint64
-	// Hedges counts the times that a leader turned to its lazy followers.
+	// Hedges counts the times that a late peer made the leaders ask other followers.
 	Hedges uint64
 
 	ProposedEntries, ProposedCommands, AppliedEntries, Reads, RefusedRequests uint64

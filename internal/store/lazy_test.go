@@ -61,3 +61,46 @@ func TestOneLazyFollowerStandsInForASlowNeighbor(t *testing.T) {
 	require.Less(t, messageCounts[lazy.id], writeCount/4)
 	require.Less(t, cluster.world.GetMonotonicTime()-startTime, writeCount*5*time.Millisecond, "no request waits for a hedge")
 }
+
+// countMessages counts the replica messages to each node from now on.
+func (cluster *testCluster) countMessages() map[identity.NodeID]int {
+	messageCounts := map[identity.NodeID]int{}
+	cluster.world.SetFilter(func(_, to identity.NodeID, channel transport.Channel, _ []byte) bool {
+		if channel == transport.ChannelReplica {
+			messageCounts[to]++
+		}
+		return true
+	})
+	return messageCounts
+}
+
+func TestHedgeAsksOneFollowerUntilTheLateNeighborAnswers(t *testing.T) {
+	const requestCount = 20
+	for name, sendRequest := range map[string]func(*testCluster){
+		"reads":  func(cluster *testCluster) { cluster.get("key") },
+		"writes": func(cluster *testCluster) { cluster.put("key", "value") },
+	} {
+		cluster := startTestClusterWithMemory(t, 5, 64<<20)
+		leader := cluster.waitForLeader()
+		late, substitute, lazy := cluster.nodes[int(leader.id)%5], cluster.nodes[int(leader.id+1)%5], cluster.nodes[int(leader.id+2)%5]
+		sendRequests := func(count int) (messageCounts map[identity.NodeID]int, hedgeCount uint64) {
+			messageCounts, hedgeCount = cluster.countMessages(), leader.store.host.GetStats().Hedges
+			for range count {
+				sendRequest(cluster)
+			}
+			return messageCounts, leader.store.host.GetStats().Hedges - hedgeCount
+		}
+		cluster.put("key", "value")
+		sendRequests(1000)
+		late.process.Pause()
+		messageCounts, hedgeCount := sendRequests(requestCount)
+		require.EqualValues(t, 1, hedgeCount, name)
+		require.GreaterOrEqual(t, messageCounts[substitute.id], requestCount, name)
+		require.Less(t, messageCounts[lazy.id], requestCount/4, name)
+
+		late.process.Resume()
+		sendRequests(requestCount)
+		messageCounts, _ = sendRequests(requestCount)
+		require.Less(t, messageCounts[substitute.id], requestCount/4, name)
+	}
+}

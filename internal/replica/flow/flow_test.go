@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -52,31 +53,65 @@ func TestBatchHoldsNewEntriesUpToItsLimits(t *testing.T) {
 }
 
 func TestPeerIsSlowByItsMeanAndRecovers(t *testing.T) {
-	peers, first, second := NewPeers(3), &Peer{Node: 1}, &Peer{Node: 2}
+	var latencies Latencies
+	var first, second PeerLatency
 	recordRounds := func(count int, secondLatency time.Duration) {
 		for range count {
-			peers.RecordLatency(first, time.Millisecond)
-			peers.RecordLatency(second, secondLatency)
+			latencies.RecordLatency(&first, time.Millisecond)
+			latencies.RecordLatency(&second, secondLatency)
 		}
 	}
 	recordRounds(1000, time.Millisecond)
 	recordRounds(1, time.Minute)
-	require.False(t, peers.IsSlow(second))
+	require.False(t, latencies.IsSlow(&second))
 	recordRounds(1000, time.Second)
-	require.True(t, peers.IsSlow(second) && !peers.IsSlow(first))
+	require.True(t, latencies.IsSlow(&second) && !latencies.IsSlow(&first))
 	recordRounds(50, time.Millisecond)
-	require.False(t, peers.IsSlow(second))
-	peers.RecordOverdue(second, time.Second)
-	require.True(t, peers.IsSlow(second))
+	require.False(t, latencies.IsSlow(&second))
 }
 
-func TestHedgeTimesOneEntryUntilItCommits(t *testing.T) {
-	var hedge Hedge
-	require.Zero(t, hedge.MeasureDelay(4, 5, 100))
-	require.EqualValues(t, 30, hedge.MeasureDelay(4, 9, 130))
-	require.Zero(t, hedge.MeasureDelay(5, 9, 140))
-	hedge.Start(200)
-	require.True(t, hedge.IsActive(199+hedgeDuration) && !hedge.IsActive(200+hedgeDuration))
+func TestHedgesStayWithinTheirBudget(t *testing.T) {
+	const exchangeCount = 100_000
+	random := rand.New(rand.NewPCG(1, 2))
+	for name, testCase := range map[string]struct {
+		drawLatency   func() float64
+		expectedShare float64
+	}{
+		"narrow":      {func() float64 { return 3 + random.Float64() }, 0},
+		"exponential": {func() float64 { return 10 * random.ExpFloat64() }, hedgeBudget},
+		"heavy tail":  {func() float64 { return 2 / random.Float64() }, hedgeBudget},
+		"rare stalls": {func() float64 { return 3 + 100*float64(random.IntN(100)/99) }, 0.01},
+	} {
+		var latencies Latencies
+		hedgeCount := 0
+		for range exchangeCount {
+			latency := time.Duration(testCase.drawLatency() * float64(time.Millisecond))
+			if latencies.RecordExchange(); latency > latencies.GetHedgeDelay() {
+				latencies.RecordHedge()
+				hedgeCount++
+			}
+			latencies.RecordLatency(new(PeerLatency), latency)
+		}
+		require.InDelta(t, testCase.expectedShare, float64(hedgeCount)/exchangeCount, hedgeBudget/8, name)
+	}
+}
+
+func TestCommitTimerFindsTheOldestTimedEntry(t *testing.T) {
+	var timer CommitTimer
+	findUncommitted := func(commitIndex uint64) TimedEntry {
+		entry, isFound := timer.FindUncommitted(commitIndex)
+		require.True(t, isFound)
+		return entry
+	}
+	for index := uint64(5); index <= 7; index++ {
+		timer.RecordProposal(TimedEntry{index, time.Duration(100 * index)}, 4)
+	}
+	require.Equal(t, TimedEntry{5, 500}, findUncommitted(4))
+	require.Equal(t, TimedEntry{7, 700}, findUncommitted(5))
+	_, isFound := timer.FindUncommitted(7)
+	require.False(t, isFound)
+	timer.RecordProposal(TimedEntry{8, 800}, 7)
+	require.Equal(t, TimedEntry{8, 800}, findUncommitted(7))
 }
 
 func TestBacklogReadsTakeAQuarterOfTheTimeOrLessOfABusyLoop(t *testing.T) {

@@ -7,8 +7,9 @@
 //	1 ── 2 ── [3] ── 4 ── 5 ── (1)        leader 3: eager 2 and 4, lazy 1 and 5
 //
 // The lazy followers get many entries as one append, which costs both sides about as much as a single entry does.
-// While a neighbor is slow, the next preferred follower is eager too. If a commit is late, the leader hedges: it
-// treats all followers as eager for a while. See journal/prompt-followers.md and journal/two-prompt-peers.md.
+// While a neighbor is slow, the next preferred follower is eager too. So it is after a hedge: from the time that a
+// neighbor's answer is late, until its next one. Confirmations of reads choose their followers in the same way.
+// See journal/two-prompt-peers.md and journal/fastest-followers.md.
 //
 // The package is pure: it has no I/O, clocks or randomness.
 package flow

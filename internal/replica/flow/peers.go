@@ -3,7 +3,6 @@ package flow
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/wilvane/tidemark/internal/identity"
 )
@@ -15,16 +14,15 @@ const NeighborCount = 2
 type Peer struct {
 	Node identity.NodeID
 	// voterCount is the number of the node's leaderships in which the peer votes.
-	voterCount  int
-	meanLatency time.Duration
+	voterCount int
+	Latencies  [ExchangeCount]PeerLatency
 }
 
 // Peers ranks the peers of one node.
 type Peers struct {
 	own identity.NodeID
 	// version changes with every voterCount.
-	version     uint64
-	meanLatency time.Duration
+	version uint64
 }
 
 // NewPeers returns the ranking of the node own.
