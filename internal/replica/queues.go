@@ -44,9 +44,9 @@ func (host *Host) initializeQueues() {
 	host.applyingReplicas.prefetchGroup = prefetchCommittedEntries
 	host.processChangedFunc = func() {
 		host.changedReplicas.drainReplicas((*Replica).processChanges)
-		host.syncs.startSync(host.Log)
+		host.syncs.startSync()
 	}
-	host.syncs.finishSyncFunc = host.syncs.finishSync
+	host.syncs.initialize(host)
 	host.submitAppliesFunc, host.submitReadsFunc = host.submitApplies, host.submitReads
 }
 

@@ -2,27 +2,63 @@ package replica
 
 import (
 	"slices"
+	"time"
 
-	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/env"
 )
+
+// maxLazySyncDelay is how long lazy appends wait for a sync that something else needs. It exceeds the interval of the batches.
+const maxLazySyncDelay = 20 * time.Millisecond
 
 // syncQueue lets the replicas of one cycle wait for the log together.
 type syncQueue struct {
+	host *Host
 	// replicas has a nil element after those of each sync in progress.
 	replicas []*Replica
-	// finishSyncFunc is bound once, to avoid an allocation for each sync.
-	finishSyncFunc func()
+	// lazyReplicas join the next sync. lazyTimer is set unless there are none.
+	lazyReplicas replicaQueue
+	lazyTimer    env.Timer
+	// These are bound once, to avoid an allocation for each sync.
+	finishSyncFunc, syncLazyReplicasFunc func()
 }
 
-// addReplica makes the next startSync finish the sync of replica.
+func (queue *syncQueue) initialize(host *Host) {
+	queue.host, queue.lazyReplicas = host, replicaQueue{membershipBit: 512, prefetchGroup: PrefetchReplicas}
+	queue.finishSyncFunc = queue.finishSync
+	queue.syncLazyReplicasFunc = func() {
+		queue.addLazyReplicas()
+		queue.startSync()
+	}
+}
+
+// requestSync makes the next startSync cover replica, or a later one if no commit waits for its entries.
+func (queue *syncQueue) requestSync(replica *Replica) {
+	if !replica.isLazy {
+		queue.addReplica(replica)
+	} else if queue.lazyReplicas.addReplica(replica) {
+		queue.lazyTimer = queue.host.Loop.Schedule(maxLazySyncDelay, queue.syncLazyReplicasFunc)
+	}
+}
+
 func (queue *syncQueue) addReplica(replica *Replica) {
-	queue.replicas = append(queue.replicas, replica)
+	if replica.raft.StartSync() {
+		queue.replicas = append(queue.replicas, replica)
+	}
 }
 
-func (queue *syncQueue) startSync(log *raftlog.Log) {
+func (queue *syncQueue) addLazyReplicas() {
+	if queue.lazyTimer != nil {
+		queue.lazyTimer.Cancel()
+		queue.lazyTimer = nil
+		queue.lazyReplicas.drainReplicas(queue.addReplica)
+	}
+}
+
+func (queue *syncQueue) startSync() {
 	if count := len(queue.replicas); count > 0 && queue.replicas[count-1] != nil {
+		queue.addLazyReplicas()
 		queue.replicas = append(queue.replicas, nil)
-		log.Sync(queue.finishSyncFunc)
+		queue.host.Log.Sync(queue.finishSyncFunc)
 	}
 }
 

@@ -75,7 +75,7 @@ func (cluster *testCluster) countMessages() map[identity.NodeID]int {
 }
 
 func TestHedgeAsksOneFollowerUntilTheLateNeighborAnswers(t *testing.T) {
-	const requestCount = 20
+	const requestCount = 100
 	for name, sendRequest := range map[string]func(*testCluster){
 		"reads":  func(cluster *testCluster) { cluster.get("key") },
 		"writes": func(cluster *testCluster) { cluster.put("key", "value") },
@@ -103,4 +103,21 @@ func TestHedgeAsksOneFollowerUntilTheLateNeighborAnswers(t *testing.T) {
 		messageCounts, _ = sendRequests(requestCount)
 		require.Less(t, messageCounts[substitute.id], requestCount/4, name)
 	}
+}
+
+func TestLazyAppendsWaitForASync(t *testing.T) {
+	const writeCount = 200
+	cluster := startTestClusterWithMemory(t, 5, 64<<20)
+	leader := cluster.waitForLeader()
+	lazy := cluster.nodes[int(leader.id+1)%5]
+	cluster.put("key", "value")
+	cluster.world.RunFor(time.Second)
+	messageCounts, syncCount := cluster.countMessages(), lazy.store.log.GetStats().SyncCount
+	var commitTimestamp uint64
+	for range writeCount { // Each entry exceeds what a leader holds back, and what a connection delays.
+		commitTimestamp = cluster.put("key", makeIncompressibleValue(70<<10))
+	}
+	require.GreaterOrEqual(t, messageCounts[lazy.id], writeCount)
+	require.Less(t, lazy.store.log.GetStats().SyncCount-syncCount, uint64(writeCount/2))
+	cluster.requireValueOnReplica(lazy, "key", commitTimestamp, makeIncompressibleValue(70<<10))
 }

@@ -48,6 +48,9 @@ func isAcknowledgement(message *Message) bool {
 	return message.Type == AppendResponse && !message.IsRejected
 }
 
+// NeedsSync reports whether StartSync would start one. The host may call that arbitrarily late.
+func (node *Node) NeedsSync() bool { return node.needsSync }
+
 // StartSync reports whether the node needs a sync. The host must then make every earlier Append durable, and call
 // FinishSync. Several syncs may be in progress, and must finish in order.
 func (node *Node) StartSync() bool {
