@@ -10,7 +10,7 @@ const (
 	// tickInterval is the period of the timer that serves replicas with unfinished work.
 	tickInterval = 50 * time.Millisecond
 	// Work that no request waits for runs every deferralPhaseCount ticks: appends for lazy followers, and followers'
-	// applies. Its cost is mostly cache misses per replica, not per entry. Each shard has one of the phases.
+	// applies. Its cost is mostly cache misses per replica, not per entry. Each peer and each shard has one of the phases.
 	deferralPhaseCount = 4
 )
 
@@ -20,6 +20,8 @@ type hostQueues struct {
 	// throttledLeaders wait for the backlog's limit.
 	throttledLeaders  replicaQueue
 	deferringReplicas [deferralPhaseCount]replicaQueue
+	// holdingLeaders have entries for the peers of a phase, which then need one packet for all shards.
+	holdingLeaders [deferralPhaseCount]replicaQueue
 
 	changedReplicas, applyingReplicas, tickingReplicas replicaQueue
 	// activeReplicas have had input or a timer since DrainActiveReplicas.
@@ -39,6 +41,7 @@ func (host *Host) initializeQueues() {
 	host.closeBatchesFunc = func() { host.batchingLeaders.drainReplicas((*Replica).closeBatch) }
 	for phase := range host.deferringReplicas {
 		host.deferringReplicas[phase] = replicaQueue{membershipBit: 256, prefetchGroup: PrefetchReplicas}
+		host.holdingLeaders[phase] = replicaQueue{membershipBit: 1024 << phase, prefetchGroup: PrefetchReplicas}
 	}
 	host.tickingReplicas.prefetchGroup, host.batchingLeaders.prefetchGroup = PrefetchReplicas, prefetchBatches
 	host.applyingReplicas.prefetchGroup = prefetchCommittedEntries
@@ -106,10 +109,27 @@ func (replica *Replica) requestTick() {
 
 // requestDeferredWork makes the replica do its deferred work at its shard's next phase.
 func (replica *Replica) requestDeferredWork() {
-	const period = deferralPhaseCount * tickInterval
-	host, phase := replica.host, replica.shardID%deferralPhaseCount
+	host, phase := replica.host, int(replica.shardID%deferralPhaseCount)
 	if queue := &host.deferringReplicas[phase]; queue.addReplica(replica) {
-		delay := period - (host.Loop.GetMonotonicTime()+time.Duration(phase)*tickInterval)%period
-		host.Loop.Schedule(delay, func() { queue.drainReplicas((*Replica).runDeferredWork) })
+		host.scheduleInPhase(phase, func() { queue.drainReplicas((*Replica).runDeferredWork) })
 	}
+}
+
+// requestRelease makes a leader send follower its held entries at the next phase of the follower's node.
+func (replica *Replica) requestRelease(follower *follower) {
+	host, phase := replica.host, follower.getDeferralPhase()
+	if queue := &host.holdingLeaders[phase]; queue.addReplica(replica) {
+		host.scheduleInPhase(phase, func() {
+			queue.drainReplicas(func(replica *Replica) { replica.leadership.releaseHeldAppends(phase) })
+		})
+	}
+}
+
+func (follower *follower) getDeferralPhase() int {
+	return int(follower.ID.GetNode() % deferralPhaseCount)
+}
+
+func (host *Host) scheduleInPhase(phase int, callback func()) {
+	const period = deferralPhaseCount * tickInterval
+	host.Loop.Schedule(period-(host.Loop.GetMonotonicTime()+time.Duration(phase)*tickInterval)%period, callback)
 }

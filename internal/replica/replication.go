@@ -82,7 +82,7 @@ func (leadership *leadership) sendAppends() {
 			replica.host.hedger.recordRequests(flow.Append)
 		}
 		if decision == flow.Hold {
-			replica.requestDeferredWork()
+			replica.requestRelease(follower)
 		} else {
 			leadership.releaseAppends(follower, decision == flow.SendLazily)
 		}
@@ -149,10 +149,13 @@ func (leadership *leadership) prefetchEntries(firstIndex uint64) bool {
 	return !leadership.isPrefetching
 }
 
-// releaseHeldAppends sends the lazy followers their entries.
-func (leadership *leadership) releaseHeldAppends() {
+// releaseHeldAppends sends the lazy followers of phase their entries. leadership may be nil.
+func (leadership *leadership) releaseHeldAppends(phase int) {
+	if leadership == nil {
+		return
+	}
 	for _, follower := range leadership.followers {
-		if follower.batch.IsHeld() {
+		if follower.batch.IsHeld() && follower.getDeferralPhase() == phase {
 			leadership.releaseAppends(follower, true)
 		}
 	}

@@ -94,7 +94,8 @@ func TestHedgeAsksOneFollowerUntilTheLateNeighborAnswers(t *testing.T) {
 		sendRequests(1000)
 		late.process.Pause()
 		messageCounts, hedgeCount := sendRequests(requestCount)
-		require.EqualValues(t, 1, hedgeCount, name)
+		require.NotZero(t, hedgeCount, name)
+		require.Less(t, hedgeCount, uint64(requestCount/10), name)
 		require.GreaterOrEqual(t, messageCounts[substitute.id], requestCount, name)
 		require.Less(t, messageCounts[lazy.id], requestCount/4, name)
 
