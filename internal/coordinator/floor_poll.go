@@ -72,16 +72,23 @@ func (job *job) planFloorPoll(keys keySet, regions []keyspan.Span) *floorPoll {
 			}
 		}
 	}
-	for index := range poll.shards {
-		if !poll.addQuorum(index) {
-			return nil
-		}
+	if !poll.addQuorums() {
+		return nil
 	}
 	return poll
 }
 
-// addQuorum adds a live quorum with the leader of one shard, or returns false. It prefers this node, and then the nodes
-// nearest to the leader, which exchange messages with it anyway.
+func (poll *floorPoll) addQuorums() bool {
+	for index := range poll.shards {
+		if !poll.addQuorum(index) {
+			return false
+		}
+	}
+	return true
+}
+
+// addQuorum adds a live quorum with the leader of one shard, or returns false. It prefers this node, and then the
+// leader's prompt followers. Another node than the leader takes the nearest IDs for those.
 func (poll *floorPoll) addQuorum(shardIndex int) bool {
 	const maxDistance = 1 << 30
 	options, route := &poll.coordinator.options, poll.shards[shardIndex].route
@@ -94,7 +101,7 @@ func (poll *floorPoll) addQuorum(shardIndex int) bool {
 			continue
 		case node == leader:
 			cost = 0
-		case options.Liveness.IsDegraded(node):
+		case options.Liveness.IsDegraded(node), leader == options.NodeID && options.Store.IsLazyFollower(route.Shard.GetShardID(), member.GetReplicaID()):
 			cost += maxDistance + 1
 		case node != options.NodeID:
 			cost += min(uint64(max(node, leader)-min(node, leader)), maxDistance)
@@ -140,18 +147,27 @@ func (poll *floorPoll) start(template *coordinatorpb.FloorRequest, done func(isC
 	poll.sendRequests()
 }
 
+func (poll *floorPoll) getTimeout() time.Duration {
+	return minFloorPollTimeout + 4*poll.coordinator.options.Liveness.GetRoundTrip()
+}
+
+// listShards returns FloorRequest.shards for node.
+func (poll *floorPoll) listShards(node polledNode) []uint64 {
+	shards := make([]uint64, 0, 2*len(node.shardIndexes))
+	for _, index := range node.shardIndexes {
+		descriptor := poll.shards[index].route.Shard
+		shards = append(shards, descriptor.Id, descriptor.Generation)
+	}
+	return shards
+}
+
 func (poll *floorPoll) sendRequests() {
-	options, template := &poll.coordinator.options, poll.template
-	timeout := minFloorPollTimeout + 4*options.Liveness.GetRoundTrip()
+	options, template, timeout := &poll.coordinator.options, poll.template, poll.getTimeout()
 	poll.callCount += len(poll.nodes)
 	for _, node := range poll.nodes {
 		request := &coordinatorpb.FloorRequest{
 			Floor: template.Floor, IsCommit: template.IsCommit, WaitsForSync: template.WaitsForSync, ReadSpan: template.ReadSpan,
-			Shards: make([]uint64, 0, 2*len(node.shardIndexes)),
-		}
-		for _, index := range node.shardIndexes {
-			descriptor := poll.shards[index].route.Shard
-			request.Shards = append(request.Shards, descriptor.Id, descriptor.Generation)
+			Shards: poll.listShards(node),
 		}
 		floorMethod.Call(options.Endpoint, node.id, request, timeout, func(response *coordinatorpb.FloorResponse, _ error) {
 			if poll.done != nil {
@@ -230,6 +246,10 @@ func (polled *polledShard) hasQuorum() bool {
 func (coordinator *Coordinator) handleFloorRequest(_ identity.NodeID, request *coordinatorpb.FloorRequest,
 	respond func(*coordinatorpb.FloorResponse),
 ) {
+	if request.IsDelegated {
+		coordinator.queueDelegatedPoll(delegatedPoll{request, respond})
+		return
+	}
 	voters, floor, shardCount := coordinator.options.Store.Voters, hlc.Timestamp(request.Floor), len(request.Shards)/2
 	voters.Host.RaiseFloor(floor)
 	response := &coordinatorpb.FloorResponse{

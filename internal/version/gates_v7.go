@@ -4,8 +4,8 @@ package version
 const (
 	// LeaderPlacement lets one node of a cell claim all of its leaderships.
 	LeaderPlacement Gate = 7
-	// BatchedCrossShardSteps logs the steps of cross-shard writes within a shard's ordinary batches.
-	BatchedCrossShardSteps Gate = 7
+	// DelegatedFloorPolls lets the leader of a participant run the floor poll of a cross-shard write.
+	DelegatedFloorPolls Gate = 7
 	// CompressedPages lets a node send a compressed page of a scan to a peer.
 	CompressedPages Gate = 7
 	// SessionReads lets any verified replica answer a read that carries a session token.
