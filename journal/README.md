@@ -12,6 +12,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Bounding callers' timestamps](future-timestamps.md)
 - [When a cross-shard commit becomes visible](commit-visibility.md)
 - [A cross-shard write in two log rounds](two-round-commit.md)
+- [Cheaper writes across shards](cross-shard-cost.md)
 
 ## Purges and erasure
 
@@ -52,6 +53,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [A Raft core of our own](raft-core.md)
 - [Two prompt followers, and followers that apply in batches](prompt-followers.md)
 - [Two prompt peers for each node](two-prompt-peers.md)
+- [The fastest two followers](fastest-followers.md)
 - [Replication per peer](replication-per-peer.md)
 - [9,000 replicas on one node](idle-replicas.md)
 - [A follower that is slower than the load](lagging-followers.md)
@@ -84,6 +86,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 ## Reads
 
 - [One request for many spans](multi-scan.md)
+- [Rejected: a linearizable read in one round trip](quorum-reads.md)
 - [Who serves a latest read](latest-reads.md)
 - [Confirming leadership per node, and reading on the loop](per-node-confirmation.md)
 - [Reads that wait for prepared writes](reads-and-prepared-writes.md)

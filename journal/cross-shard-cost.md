@@ -1,0 +1,1 @@
+# Cheaper writes across shards
