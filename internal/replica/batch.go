@@ -5,7 +5,6 @@ import (
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/replica/flow"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
@@ -155,8 +154,7 @@ func (proposer *proposer) stampBatch(builder *shard.EntryBuilder, proposals []pr
 func (proposer *proposer) proposeEntry(data []byte) {
 	replica := proposer.replica
 	replica.raft.Propose(data)
-	proposed := flow.TimedEntry{Index: replica.raft.GetLastIndex(), Time: replica.host.Loop.GetCycleTime()}
-	replica.leadership.commitTimer.RecordProposal(proposed, replica.raft.GetCommitIndex())
+	replica.host.hedger.recordProposal(replica)
 	for _, follower := range replica.leadership.followers {
 		follower.batch.AddEntry(len(data))
 	}

@@ -18,7 +18,7 @@ type hedger struct {
 	exchangeTimes [flow.ExchangeCount]time.Duration
 	// isHedged says in which exchanges the last check has found a late follower.
 	isHedged [flow.ExchangeCount]bool
-	// committingLeaders have held back an uncommitted entry.
+	// committingLeaders had an uncommitted entry at their last proposal or check.
 	committingLeaders replicaQueue
 	// timer, unless it is nil, runs checkLeadersFunc at checkTime.
 	timer            env.Timer
@@ -30,6 +30,14 @@ func newHedger(host *Host) *hedger {
 	created := &hedger{host: host, committingLeaders: replicaQueue{membershipBit: 16, prefetchGroup: PrefetchReplicas}}
 	created.checkLeadersFunc = created.checkLeaders
 	return created
+}
+
+// recordProposal follows each entry that leader proposes.
+func (hedger *hedger) recordProposal(leader *Replica) {
+	proposed := flow.TimedEntry{Index: leader.raft.GetLastIndex(), Time: hedger.host.Loop.GetCycleTime()}
+	leader.leadership.commitTimer.RecordProposal(proposed, leader.raft.GetCommitIndex())
+	hedger.committingLeaders.addReplica(leader)
+	hedger.recordRequests(flow.Append)
 }
 
 // recordRequests follows requests of this cycle that may need a hedge.

@@ -77,10 +77,6 @@ func (leadership *leadership) sendAppends() {
 		}
 		isLazy := !leadership.isEager(follower) && follower.State == raft.Replicating
 		decision := follower.batch.Decide(isLazy, follower.NextIndex-1, replica.raft.GetLastIndex(), replica.raft.GetCommitIndex())
-		if decision != flow.SendNow && replica.raft.GetCommitIndex() < replica.raft.GetLastIndex() {
-			replica.host.hedger.committingLeaders.addReplica(replica)
-			replica.host.hedger.recordRequests(flow.Append)
-		}
 		if decision == flow.Hold {
 			replica.requestRelease(follower)
 		} else {
