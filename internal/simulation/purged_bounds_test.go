@@ -250,19 +250,27 @@ func TestSplitBySizeTakesNoKeyOfADeletedRow(t *testing.T) {
 // A leader of release 0.8.0 did not mark a split inside a purge that a merge had divided, but its followers of release 0.9.0 did.
 func TestMarkOfOnlyTheFollowersRemovesABound(t *testing.T) {
 	t.Parallel()
-	scenario := startScenario(t, 0, func(parameters *parameters) {
-		configureAutomaticMerges(parameters)
-		parameters.historyDuration = 3 * time.Second
-	})
-	key := scenario.splitAtNewRow()
-	receipt := scenario.purgeKeys(3, 4)
-	scenario.runFor(time.Second)
-	for _, holder := range scenario.machines {
-		if local := holder.node.Store.FindReplicaByKey(key, false); local.IsLeader() {
-			local.GetState().Boundary.PurgeTimestamp, local.GetState().Boundary.MarkTimestamp = 0, 0
+	expectation := knownbug.ExpectFailure(t, "followers-mark-delays-erasure")
+	for seed := range uint64(8) {
+		scenario := startScenario(t, seed, func(parameters *parameters) {
+			configureAutomaticMerges(parameters)
+			parameters.historyDuration = 3 * time.Second
+		})
+		key := scenario.splitAtNewRow()
+		receipt, purgeTime := scenario.purgeKeys(3, 4), scenario.getTime()
+		scenario.runFor(time.Second)
+		for _, holder := range scenario.machines {
+			if local := holder.node.Store.FindReplicaByKey(key, false); local.IsLeader() {
+				local.GetState().Boundary.PurgeTimestamp, local.GetState().Boundary.MarkTimestamp = 0, 0
+			}
 		}
+		for scenario.describeErasure(receipt).State != pb.PurgeState_PURGE_STATE_ERASED {
+			assert.Less(expectation, scenario.getTime()-purgeTime, scenario.erasureDeadline)
+			require.Less(t, scenario.getTime()-purgeTime, scenario.erasureDeadline+3*time.Second)
+			scenario.runBriefly()
+		}
+		scenario.requireKeyErasure(receipt, key, scenario.runBriefly)
 	}
-	scenario.requireKeyErasure(receipt, key, scenario.runBriefly)
 }
 
 // The tables of the released shard are not rewritten yet when the merge is offered.

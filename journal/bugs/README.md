@@ -174,6 +174,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [Five new voters became four if the directory's leader was lost at once](five-voters-shrink-early.md) | fixed |
 | [Five voters became four after an address was reused](five-voters-shrink.md) | fixed |
 | [A follower's report marks a kept bound again, and stalls erasure](follower-marks-kept-bound-again.md) | fixed |
+| [A purged bound that only the followers have marked is erased late](followers-mark-delays-erasure.md) | open |
 | [A node exits if another program fills its disk](foreign-full-disk-exit.md) | fixed |
 | [A repaired or restored node forgot its removed replicas](forgotten-replica-removal.md) | fixed |
 | [The simulation expected a former sole voter to start on an old disk by itself](former-sole-voter-restored.md) | fixed |
