@@ -10,8 +10,8 @@ import (
 const (
 	// A connection's weight estimates the time of its next receipt in small requests, from its previous one.
 	systemCallWeight, receivedBytesPerWeight = 1, 2 << 10
-	// A round below minDelegatedWeight costs a busy loop no more than the wake-up of a worker. A task ends at maxTaskWeight.
-	minDelegatedWeight, maxTaskWeight = 32, 256
+	// A round below minDelegatedWeight takes a busy loop less time than a task would add to its requests. A task ends at maxTaskWeight.
+	minDelegatedWeight, maxTaskWeight = 128, 256
 )
 
 // receiver is the state of a goroutine that reads framed connections: the loop, or a receiveTask.
