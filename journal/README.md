@@ -127,6 +127,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [One baseline, and clusters that raise themselves to it](one-baseline.md)
 - [Wake-ups, pacing and processors](event-loop.md)
 - [Pacing within the latency limits](pacing.md)
+- [Threads and ticks that follow the load](threads-follow-load.md)
 - [Packets per node, and an interval that follows the load](packets.md)
 - [Keeping a node within its memory](memory-limit.md)
 - [Starved nodes](starved-nodes.md)
