@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,6 +49,16 @@ func TestMultiScanRefusesTooManyRowsAndBytes(t *testing.T) {
 	pages, err := db.MultiScan(t.Context(), spans[:15], client.MultiScanOptions{Limit: 1}) // The refused call holds no memory.
 	require.NoError(t, err)
 	require.Len(t, pages[14].Rows[0].Value, 1<<20)
+}
+
+// The remaining spans have as many bytes as the rows, which alone would fit.
+func TestMultiScanCountsItsRemainingSpans(t *testing.T) {
+	db, prefix := dialUntilCleanup(t), "long/"+strings.Repeat("k", 8000)
+	putKeys(t, db, makeKeys(prefix, 2), make([]byte, 8000))
+	spans := slices.Repeat([]client.Span{client.NewPrefixSpan([]byte(prefix))}, 600)
+	_, err := db.MultiScan(t.Context(), spans, client.MultiScanOptions{Limit: 1})
+	require.ErrorIs(t, err, client.ErrInvalidArgument)
+	require.ErrorContains(t, err, "request fewer spans")
 }
 
 func TestUnorderedMultiGetHasEveryAcknowledgedWrite(t *testing.T) {

@@ -63,3 +63,26 @@ func TestRateLimitRefusesOnlyTheRowsOfItsSpan(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, list.Limits)
 }
+
+func TestMultiScanUnderARateLimitEndsAfterTheRowsOfOneSecond(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
+	store, err := client.Dial(t.Context(), client.Options{Endpoints: cluster.GetEndpoints(), Timeout: purgeTestTimeout})
+	require.NoError(t, err)
+	defer store.Close()
+	var batch client.Batch
+	for index := range 1000 {
+		batch.Put(fmt.Append(nil, "a/", index), nil)
+	}
+	_, err = store.Write(t.Context(), &batch)
+	require.NoError(t, err)
+	span := client.NewPrefixSpan([]byte("a/"))
+	require.NoError(t, store.SetRateLimit(t.Context(), span, 100))
+	newCommandRunner(t, cluster).waitForOutput("status", "Rate limits:")
+	pages, err := store.MultiScan(t.Context(), []client.Span{span, span}, client.MultiScanOptions{Limit: 1000})
+	require.NoError(t, err)
+	for _, page := range pages {
+		require.Equal(t, 50, len(page.Rows))
+		require.True(t, page.HasMore)
+	}
+}

@@ -59,7 +59,9 @@ func (scan *multiScan) addPage(index int, response *pb.Response) {
 	}
 	failure := response.Error
 	if failure == nil {
-		failure = scan.held.addRows(len(response.Scan.EncodedRows), "spans", "request fewer spans, or a lower limit")
+		// A remaining span can have 16 KiB, and the response must fit a message.
+		byteCount := len(response.Scan.EncodedRows) + response.Scan.RemainingSpan.SizeVT()
+		failure = scan.held.addRows(byteCount, "spans", "request fewer spans, or a lower limit")
 	}
 	if failure != nil {
 		scan.respond(&pb.Response{Error: failure})

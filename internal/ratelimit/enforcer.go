@@ -93,10 +93,12 @@ func (enforcer *Enforcer) AdmitRequest(request *pb.Request, respond func(*pb.Res
 }
 
 // chargeRequest charges a valid request, and returns the responder with which the caller serves it. That may run on any goroutine.
-// If a limit refuses the request, it calls respond and returns nil. It may lower the limit of a scan.
+// If a limit refuses the request, it calls respond and returns nil. It may lower the limit of a scan or multi-scan.
 func (enforcer *Enforcer) chargeRequest(request *pb.Request, respond func(*pb.Response)) func(*pb.Response) {
 	if request.Scan != nil {
 		enforcer.limitPage(request.Scan)
+	} else if request.MultiScan != nil {
+		enforcer.limitPages(request)
 	}
 	charges := enforcer.listCharges(request)
 	for _, charged := range charges.buckets {
@@ -142,6 +144,16 @@ func (enforcer *Enforcer) limitPage(scan *pb.ScanRequest) {
 	if found := enforcer.findSpanBucket(scan.Span); found != nil && found.rowsPerSecond < float64(rowCount) {
 		scan.Limit = max(uint32(found.rowsPerSecond), 1)
 	}
+}
+
+// limitPages is limitPage for a multi-scan, whose spans within one limit share that second.
+func (enforcer *Enforcer) limitPages(request *pb.Request) {
+	charges, requestedLimit := enforcer.listCharges(request), float64(request.MultiScan.Limit)
+	limit := requestedLimit
+	for _, charged := range charges.buckets {
+		limit = min(limit, requestedLimit*charged.rowsPerSecond/float64(charges.rowCounts[charged]))
+	}
+	request.MultiScan.Limit = max(uint32(limit), 1)
 }
 
 // findSpanBucket returns the bucket whose span contains scanned, or nil.
