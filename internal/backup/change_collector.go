@@ -27,7 +27,7 @@ import (
 const segmentPageCount = 4
 
 // copiedSettings are the directory's settings that the ledger has.
-var copiedSettings = []string{purge.SettingName, ratelimit.SettingName, security.RolesSetting}
+var copiedSettings = []string{detachedSetting, purge.SettingName, ratelimit.SettingName, security.RolesSetting}
 
 // changeCollector finds what the cluster has and the ledger lacks. It assumes that every segment which it changes is appended.
 type changeCollector struct {

@@ -46,3 +46,23 @@ func TestReceiptsListADetachedRepositoryUntilItIsDeleted(t *testing.T) {
 	require.NotContains(t, getReceipt("later").Backups, detached)
 	require.NotEmpty(t, getReceipt("later").LedgerState, "the new repository stays attached")
 }
+
+func TestRestoredClusterListsTheDetachedRepositoriesOfItsSource(t *testing.T) {
+	t.Parallel()
+	source, _ := startSingleNode(t, local.Options{})
+	detachedURL, url := "file://"+t.TempDir(), "file://"+t.TempDir()
+	source.putRow("a/1", "value")
+	source.requireExit(exitSuccess, "backup", "create", detachedURL)
+	source.requireExit(exitSuccess, "backup", "detach", detachedURL)
+	source.requireExit(exitSuccess, "backup", "create", url)
+
+	target, _ := startSingleNode(t, local.Options{})
+	target.requireExit(exitSuccess, "backup", "restore", url, "--take-over", "--fence-running-writer", "--yes")
+	target.requireExit(exitSuccess, "recover", "finish", "--yes")
+	target.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--name", "offboard", "--yes")
+	listBackups := func() []purgeBackupRecord { return runJSON[purgeRecord](target, "purge", "status", "offboard").Backups }
+	expected := purgeBackupRecord{URL: detachedURL, IsDetached: true, LacksPurge: true}
+	require.Contains(t, listBackups(), expected)
+	target.requireExit(exitSuccess, "backup", "detach", detachedURL, "--deleted")
+	require.NotContains(t, listBackups(), expected)
+}

@@ -406,6 +406,8 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A long move delays the erasure of two shards](move-keeps-bound-marked.md) | fixed |
 | [A move stops a shard whose leader's tables volume is stalled](move-on-stalled-tables.md) | fixed |
 | [The Go client lost a shard whose replicas had all moved](moved-shard-route.md) | fixed |
+| [A multi-scan of long keys ended its client's connection](multi-scan-exceeds-message.md) | fixed |
+| [One multi-scan blocked a rate-limited span for minutes](multi-scan-exhausts-rate-limit.md) | fixed |
 | [A purge name in the form of a policy ID made an undo return the policy's rows](name-read-as-policy-id.md) | fixed |
 | [A name with a client's explicit cutoff accepted any other cutoff](name-reused-with-other-cutoff.md) | fixed |
 | [The rerun of a named batch was refused after a tie](named-rerun-tie.md) | fixed |
@@ -571,6 +573,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A restore had rows newer than its seals and policies, and removed exempt rows](restore-drops-later-seal-and-exemption.md) | fixed |
 | [A restore downloads 64 change files at once, whatever their size](restore-exceeds-memory.md) | fixed |
 | [`backup restore` exited with "not applied" after it had restored the cluster](restore-exits-denied-after-success.md) | fixed |
+| [A restored cluster's receipts omitted the repositories that its source had detached](restore-forgets-detached-repositories.md) | fixed |
 | [A restore of a successor mixed in the writes that it had given up](restore-has-given-up-writes.md) | fixed |
 | [A restore keeps every version of one key in memory](restore-hot-key-memory.md) | fixed |
 | [A restore logged a shard's rows on its neighbor's replicas, where their purge did not wait for them](restore-logs-rows-in-neighbor-shard.md) | fixed |
