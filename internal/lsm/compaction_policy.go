@@ -10,7 +10,10 @@ import (
 )
 
 const (
-	defaultFanIn = 4
+	// At the default deadline, a row takes one merge of defaultFanIn runs before its first erasure.
+	defaultFanIn = 12
+	// minFanIn is the number of runs that one merge takes however large their values are.
+	minFanIn = 4
 	// maxMergeEntryBytes bounds a merge of tables with large values, which holds one entry of each in memory.
 	maxMergeEntryBytes = 32 << 20
 	// Tables are rewritten for space once this fraction of their bytes is garbage.
@@ -20,7 +23,7 @@ const (
 	// matters more than the CPU time to compress it.
 	longLivedDuration = 30 * time.Minute
 
-	// An erasure compaction precedes the merging of up to this many tables.
+	// An erasure compaction precedes the merging of a tree with up to this many runs.
 	erasurePriority  = 4 * defaultFanIn
 	fullDiskPriority = math.MaxFloat64
 )
@@ -45,8 +48,8 @@ type PlanOptions struct {
 	HasSpaceLimit bool
 	// IsDiskFull puts the rewrites of single tables first. Otherwise they come last.
 	IsDiskFull bool
-	// FanIn is the number of tables of one size that are merged into one, or zero for the default.
-	// A higher one writes less, and makes cold reads slower. Only benchmarks set it: see journal/cold-reads.md.
+	// FanIn is the number of young runs of one size that are merged into one, or zero for the default.
+	// A higher one writes less, and leaves more runs. Only tests and benchmarks set it: see journal/time-windows.md.
 	FanIn int
 	// MaxRunCount replaces defaultMaxRunCount unless it is zero. Only benchmarks set it.
 	MaxRunCount int
@@ -124,19 +127,10 @@ func (current *version) selectGarbageRewrite(options PlanOptions) *Compaction {
 
 // selectMerge returns a compaction that reduces the number of runs, or that converts a table of format version 1.
 func (current *version) selectMerge(options PlanOptions) *Compaction {
-	runs, fanIn := slices.Collect(listRuns(current.tables)), cmp.Or(options.FanIn, defaultFanIn)
-	if options.IsErasureImminent {
-		fanIn *= 2
-	}
-	candidates := listTiers(runs, fanIn)
-	if interrupted := findInterruptedMerge(runs); interrupted != nil && !options.IsDiskFull {
-		candidates = append(candidates, interrupted)
-	}
-	if excess := selectExcessRuns(runs, options); candidates == nil && excess != nil {
-		candidates = append(candidates, excess)
-	}
+	runs := slices.Collect(listRuns(current.tables))
+	candidates := append(current.listMergeableTiers(runs, options), findInterruptedMerge(runs, options), selectExcessRuns(runs, options))
 	for _, candidate := range candidates {
-		if inputs := slices.Concat(limitMergeInputs(candidate, fanIn)...); current.mayMergeFit(inputs, options) {
+		if inputs := slices.Concat(limitMergeInputs(candidate)...); len(inputs) > 0 && current.mayMergeFit(inputs, options) {
 			return &Compaction{kind: mergesRuns, inputs: inputs, Priority: float64(len(runs))}
 		}
 	}
@@ -149,14 +143,14 @@ func (current *version) selectMerge(options PlanOptions) *Compaction {
 
 // findInterruptedMerge returns the runs from the first to the last that has a partly merged table. Such a table
 // wastes space. The merge keeps the tables that it has written, because they overlap no other.
-func findInterruptedMerge(runs [][]liveTable) [][]liveTable {
+func findInterruptedMerge(runs [][]liveTable, options PlanOptions) [][]liveTable {
 	first, last := len(runs), -1
 	for index, run := range runs {
 		if slices.ContainsFunc(run, func(live liveTable) bool { return live.isPartlyMerged() }) {
 			first, last = min(first, index), index
 		}
 	}
-	if last < 0 {
+	if last < 0 || options.IsDiskFull {
 		return nil
 	}
 	return runs[first : last+1]
@@ -189,14 +183,14 @@ func (current *version) mayMergeFit(inputs []liveTable, options PlanOptions) boo
 	return current.mayOutputFit(inputs, min(peakBytes, liveBytes), options)
 }
 
-// limitMergeInputs returns as many adjacent runs as maxMergeEntryBytes permits, and at least fanIn. Of
+// limitMergeInputs returns as many adjacent runs as maxMergeEntryBytes permits, and at least minFanIn. Of
 // the choices, it takes that with the fewest bytes.
-func limitMergeInputs(runs [][]liveTable, fanIn int) (selected [][]liveTable) {
+func limitMergeInputs(runs [][]liveTable) (selected [][]liveTable) {
 	var entryBytes uint64
 	for _, live := range slices.Concat(runs...) {
 		entryBytes = max(entryBytes, live.file.RawBytes/max(live.file.EntryCount, 1))
 	}
-	count := max(int(maxMergeEntryBytes/max(entryBytes, 1)), fanIn)
+	count := max(int(maxMergeEntryBytes/max(entryBytes, 1)), minFanIn)
 	if count >= len(runs) {
 		return runs
 	}

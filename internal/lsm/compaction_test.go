@@ -11,7 +11,7 @@ import (
 
 func TestMergeOfLargeValuesTakesFewTables(t *testing.T) {
 	for entryBytes, expectedCount := range map[uint64]int{200: 40, 4 << 20: 8} {
-		current := &version{record: &manifestpb.Checkpoint{}}
+		current := &version{engine: &Engine{}, record: &manifestpb.Checkpoint{}}
 		for index := range 40 {
 			file := &tableFile{Table: &table.Table{FileBytes: 1 << 20, Properties: table.Properties{MinTimestamp: 1, EntryCount: 10, RawBytes: 10 * entryBytes}}}
 			current.tables = append(current.tables, liveTable{file: file, runID: uint64(index), spanBytes: int64(1000 + max(index-20, 21-index))})

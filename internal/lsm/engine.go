@@ -92,6 +92,8 @@ type Engine struct {
 	// These decide getMaxTableBytes.
 	boundsTables         atomic.Bool
 	compactionSpaceBytes atomic.Int64
+	// unpacedTrimBytes is the cost of the holes since the last paceTrims.
+	unpacedTrimBytes atomic.Int64
 
 	mutex sync.Mutex
 	// trees holds each shard's latest tree, open or closed.

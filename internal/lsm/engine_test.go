@@ -179,10 +179,10 @@ func TestTieringBoundsTablesAndWriteAmplification(t *testing.T) {
 		for plan := shard.PlanCompaction(PlanOptions{}); plan != nil; plan = shard.PlanCompaction(PlanOptions{}) {
 			require.NoError(t, plan.Run())
 		}
-		require.LessOrEqual(t, shard.GetStats().TableCount, 13)
+		require.LessOrEqual(t, shard.GetStats().TableCount, 2*defaultFanIn)
 	}
 	stats := shard.engine.GetStats()
-	require.Less(t, stats.CompactedBytes, 4*stats.FlushedBytes)
+	require.Less(t, stats.CompactedBytes, 2*stats.FlushedBytes)
 }
 
 func TestImminentErasureDefersMergesUpToTwiceTheFanIn(t *testing.T) {

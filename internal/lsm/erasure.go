@@ -102,7 +102,7 @@ func (current *version) selectMergedRuns(dirty []liveTable, options PlanOptions)
 		runBytes := sumFileBytes(run)
 		smallBytes += runBytes
 		isSmall := smallBytes <= treeBytes/mergedShareDivisor || runBytes < current.engine.options.MinRevisedBytes
-		if isSmall || 2*rewrittenBytes[run[0].runID] > runBytes {
+		if isSmall || 2*rewrittenBytes[run[0].runID] > runBytes && !current.isWindow(run) {
 			group = append(group, run...)
 		}
 	}

@@ -24,6 +24,8 @@ type tableFile struct {
 	// unmovedSpans are the garbageFilter's, until the file is installed.
 	unmovedSpans []keyspan.Span
 
+	readCosts readCosts
+
 	// fileSet.mutex guards these fields.
 	referenceCount int
 	revisionState

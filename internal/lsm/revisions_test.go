@@ -214,7 +214,7 @@ func TestCopyThatOverlappedATrimIsTrimmedAgain(t *testing.T) {
 	}
 }
 
-func TestErasureMergesATableWithScatteredGarbage(t *testing.T) {
+func TestErasureOfScatteredGarbageLeavesAtMostTwoHoles(t *testing.T) {
 	model := newErasureModel(t, 1, 1, 10_000)
 	for index := range 200 {
 		model.deleteRows(40*index, 1)
@@ -223,7 +223,7 @@ func TestErasureMergesATableWithScatteredGarbage(t *testing.T) {
 	model.compactTables(0, 1)
 	model.publishCheckpoint(model.clock)
 	model.finishErasure()
-	require.Zero(t, model.engine.GetStats().RevisionCount)
+	require.LessOrEqual(t, model.engine.unpacedTrimBytes.Load(), int64(2*pacedHoleBytes))
 }
 
 func TestCheckpointDoesNotWaitForATrim(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 // runCursor moves one table.Cursor of a merger through the tables of a run.
 type runCursor struct {
 	cursor *table.Cursor
+	// file is the cursor's, once it is open.
+	file *tableFile
 	// unread holds the tables after the cursor's, or before it in a reverse scan.
 	unread []liveTable
 	// tableStart is liveTable.getMergedEnd of the cursor's table.
@@ -51,10 +53,10 @@ func (merger *merger) openNextTable(run *runCursor) bool {
 		if selection.mode != table.ModeBulk && source.MinTimestamp > selection.timestamp || tombstone.CoversVersion(merger.uniformCutoff, source.MaxTimestamp) {
 			continue
 		}
-		if run.cursor.GetTable() != nil {
+		if run.file != nil {
 			run.cursor.Close()
 		}
-		run.tableStart = live.getMergedEnd()
+		run.file, run.tableStart = live.file, live.getMergedEnd()
 		run.cursor.Open(source, run.clipSpan(selection.span), selection.mode)
 		run.cursor.SetFilter(selection.filter)
 		run.cursor.SetReadMode(selection.readMode)

@@ -38,9 +38,9 @@ func (shard *fixture) requireBoundedFiles() {
 	}
 }
 
-func (model *erasureModel) runCompactions(options PlanOptions) {
-	for plan := model.PlanCompaction(options); plan != nil; plan = model.PlanCompaction(options) {
-		require.NoError(model.t, plan.Run())
+func (shard *fixture) runCompactions(options PlanOptions) {
+	for plan := shard.PlanCompaction(options); plan != nil; plan = shard.PlanCompaction(options) {
+		require.NoError(shard.t, plan.Run())
 	}
 }
 

@@ -108,34 +108,48 @@ func (search *shadowSearch) isNew(live liveTable) bool { return !search.searched
 
 func (search *shadowSearch) searchTables(view *View) {
 	searched := map[*sampleShadows]bool{}
-	for _, older := range view.tables {
-		for _, newer := range listOverlapping(view.tables, older.span) {
-			if older.file == newer.file || !search.isNew(older) && !search.isNew(newer) {
-				continue
-			}
-			if err := older.lookUpSamples(newer.file.Table); err != nil { // The reads and the scrub report it.
-				view.engine.options.Logger.Debug("cannot look up the samples of a table", "table", older.file.number, "error", err)
-			}
+	for _, newer := range view.tables {
+		searched[newer.shadows] = true
+		if newer.file.MaxTimestamp <= view.getCheckedThrough(newer) { // An erasure has removed what it shadows.
+			continue
 		}
-		searched[older.shadows] = true
+		older := filterTables(listOverlapping(view.tables, newer.span), func(other liveTable) bool {
+			return other.file != newer.file && (search.isNew(other) || search.isNew(newer))
+		})
+		if err := lookUpSamples(older, newer); err != nil { // The reads and the scrub report it.
+			view.engine.options.Logger.Debug("cannot look up samples in a table", "table", newer.file.number, "error", err)
+		}
 	}
 	if !maps.Equal(searched, search.searched) {
 		search.searched, search.searchedCount = searched, 0
 	}
 }
 
-func (live liveTable) lookUpSamples(newer *table.Table) error {
-	filters := table.FilterReader{Table: newer}
-	var cursor table.Cursor
-	for index, sample := range live.file.SpaceSamples {
-		if sample.IsDelete || newer.MaxTimestamp <= sample.Timestamp || live.getShadowedFrom(index) <= newer.MinTimestamp {
-			continue
+// lookUpSamples searches newer for the samples of tables. It takes them in key order, so that it reads each filter block once.
+func lookUpSamples(tables []liveTable, newer liveTable) error {
+	type sampleReference struct {
+		live  *liveTable
+		index int
+		key   []byte
+	}
+	var samples []sampleReference
+	for tableIndex := range tables {
+		live := &tables[tableIndex]
+		for index, sample := range live.file.SpaceSamples {
+			if !sample.IsDelete && sample.Timestamp < newer.file.MaxTimestamp && live.getShadowedFrom(index) > newer.file.MinTimestamp && newer.span.ContainsKey(sample.Key) {
+				samples = append(samples, sampleReference{live, index, sample.Key})
+			}
 		}
-		mayContain, err := filters.MayContainKey(sample.Key)
+	}
+	slices.SortStableFunc(samples, func(left, right sampleReference) int { return bytes.Compare(left.key, right.key) })
+	filters := table.FilterReader{Table: newer.file.Table}
+	var cursor table.Cursor
+	for _, sample := range samples {
+		mayContain, err := filters.MayContainKey(sample.key)
 		if mayContain {
-			cursor.Open(newer, keyspan.FromKey(sample.Key), table.ModeBulk)
+			cursor.Open(newer.file.Table, keyspan.FromKey(sample.key), table.ModeBulk)
 			for entry, count := cursor.Next(), 0; entry != nil && count < maxShadowingVersionCount; entry, count = cursor.Next(), count+1 {
-				live.observeVersion(index, entry.Timestamp)
+				sample.live.observeVersion(sample.index, entry.Timestamp)
 			}
 			err = cursor.GetError()
 			cursor.Close()

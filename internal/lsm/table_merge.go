@@ -90,6 +90,7 @@ func (merge *tableMerge) runSteps() error {
 			return err
 		}
 		merge.base.engine.tryRemoveObsoleteFiles()
+		merge.base.engine.paceTrims()
 	}
 	return nil
 }
@@ -211,19 +212,10 @@ type mergeStep struct{ consumed, remaining, moved, outputs []liveTable }
 func (merge *tableMerge) commitStep(step mergeStep) error {
 	threshold, isLast := merge.base.gcThreshold, len(step.remaining) == 0
 	return merge.compaction.commitTables(func(current *version, update *manifestpb.Checkpoint) []liveTable {
-		consumed, tables := partitionTables(current.tables, step.consumed)
+		_, tables := partitionTables(current.tables, step.consumed)
 		moved, tables := partitionTables(tables, step.moved)
-		var newerRewrittenBytes int64
-		for index := range tables {
-			if tables[index].runID < merge.runID && len(consumed) > 1 {
-				tables[index].newerRewrittenBytes += sumFileBytes(step.outputs)
-			}
-		}
-		if len(consumed) == 1 {
-			newerRewrittenBytes = consumed[0].newerRewrittenBytes
-		}
 		for _, live := range slices.Concat(moved, step.outputs) {
-			live.runID, live.newerRewrittenBytes = merge.runID, newerRewrittenBytes
+			live.runID = merge.runID
 			tables = append(tables, live)
 		}
 		tables = append(tables, step.remaining...)

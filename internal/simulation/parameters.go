@@ -128,6 +128,7 @@ func drawParameters(random *rand.Rand, options Options) parameters {
 	drawn.drawMerges(options.Seed)
 	drawn.budgets.FeedBytes = []int64{1 << 10, 16 << 10, 64 << 20}[options.Seed%3]
 	drawn.budgets.MaxTableBytes = []int64{64, 128, 0, 256, 1 << 10}[options.Seed%5]
+	drawn.budgets.MergeFanIn = []int{2, 4, 0}[options.Seed/5%3]
 	drawn.erasureDeadline = drawn.historyDuration + drawElement(random, time.Second, 4*time.Second)
 	if drawn.historyDuration == longHistory {
 		drawn.erasureDeadline = 6 * longHistory

@@ -15,6 +15,11 @@ const (
 // SetReadMode applies mode to a cursor that was just opened, other than in ModeBulk.
 func (cursor *Cursor) SetReadMode(mode ReadMode) { cursor.readMode = max(cursor.readMode, mode) }
 
+// DescribeReads reports whether a scan has read a data block of its table from the file, and whether the first was on the disk only.
+func (cursor *Cursor) DescribeReads() (hasReadFile, hasWaited bool) {
+	return cursor.windowBlockCount > 0 || cursor.hasWaited, cursor.hasWaited
+}
+
 // SeekTogether moves the cursors of a scan that were just opened down their tables, so that their CPU cache misses
 // and their disk reads overlap. It ignores closed cursors. Calling it is optional. Its only error is ErrWouldBlock.
 func SeekTogether(cursors []Cursor) error {
@@ -66,7 +71,7 @@ func (cursor *Cursor) tryEnterChild() (isEntered bool) {
 	child, err := cursor.loadChild(parent, index, ReadNonBlocking)
 	if err != nil {
 		if parent.low, parent.high = low, high; len(cursor.path) == cursor.table.height {
-			cursor.table.diskWaitCount.Add(1)
+			cursor.hasWaited = true
 		}
 		return false
 	}

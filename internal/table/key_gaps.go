@@ -50,7 +50,7 @@ func (cursor *Cursor) deferFirstBlock() (isDeferred bool) {
 	return cursor.isDeferred
 }
 
-// tryEnterDeferredBlock counts a wait for the disk, as SeekTogether would have.
+// tryEnterDeferredBlock notes a wait for the disk, as SeekTogether would have.
 func (cursor *Cursor) tryEnterDeferredBlock() (isEntered bool) {
 	cursor.wasDeferred = false
 	return cursor.readMode == ReadBlocking && cursor.needsFileRead() && cursor.tryEnterChild()

@@ -15,6 +15,8 @@ const (
 	pageBytes = 4 << 10
 	// maxLengthRatio bounds the length of a file over its stored bytes, for the file systems and tools that ignore holes.
 	maxLengthRatio = 3
+	// HoleCostBytes is the sequential write that costs a disk as much as one hole, which is a discard and two partial pages.
+	HoleCostBytes = 64 << 10
 	// holeBytes is the encoding of a hole: its offset, its length, and 1 if it is new.
 	holeBytes = 17
 )
@@ -41,8 +43,18 @@ type reviser struct {
 	held       []byte
 	heldCount  int
 	heldHandle blockHandle
+	// stretch has the unchanged blocks since the last change, until they reach HoleCostBytes. isKeeping is set from then on.
+	stretch      []unchangedBlock
+	stretchBytes int64
+	isKeeping    bool
 	// unpacedBytes is the length of the kept blocks since the last call of AfterWrite.
 	unpacedBytes int64
+}
+
+// unchangedBlock is a copy of a data block of the source. encoded is its stored form without the checksum.
+type unchangedBlock struct {
+	handle           blockHandle
+	records, encoded []byte
 }
 
 // ReviseTable starts the next revision of source, whose file must end at source.Length. The caller ends it with Finish or
@@ -53,42 +65,78 @@ func (store *Store) ReviseTable(source *Table, compression Compression) (*Writer
 		return nil, store.files.makeOpenError(source.Number, err)
 	}
 	writer := store.newWriter(source.Number, source.ID, file, compression)
-	writer.writtenBytes, writer.reviser = source.Length, &reviser{source: source}
+	writer.writtenBytes, writer.reviser = source.Length, &reviser{source: source, isKeeping: true}
 	return writer, nil
 }
 
 // AddFromSource is Add for a revision. entry is the last entry of cursor, which reads the source in ModeBulk, or replaces that.
-// A block whose entries are all added unchanged is not written again.
+// A block whose entries are all added unchanged is not written again, unless changes closely precede and follow it.
 func (writer *Writer) AddFromSource(cursor *Cursor, entry *Entry) error {
 	reviser := writer.reviser
 	if cursor.bulkHandle != reviser.heldHandle || entry != &cursor.entry {
 		writer.addHeldEntries()
 	}
 	if entry != &cursor.entry {
+		writer.copyStretch()
 		return writer.Add(entry)
 	}
 	reviser.held, reviser.heldCount, reviser.heldHandle = entry.AppendRecord(reviser.held), reviser.heldCount+1, cursor.bulkHandle
 	// A small block joins the remainder of its predecessor.
-	if reviser.heldCount == cursor.leaf.getCount() && (len(writer.records) == 0 || len(writer.records)+len(reviser.held) > blockBytes) {
-		writer.keepHeldBlock()
+	remainderBytes := len(writer.records)
+	if reviser.heldCount == cursor.leaf.getCount() && (remainderBytes == 0 || len(reviser.stretch) > 0 || remainderBytes+len(reviser.held) > blockBytes) {
+		writer.addHeldBlock(cursor.dataReader.getStoredBlock(cursor.bulkHandle))
 	}
 	return writer.err
 }
 
 func (writer *Writer) addHeldEntries() {
 	reviser := writer.reviser
+	if reviser.heldCount > 0 {
+		writer.copyStretch()
+	}
 	for entry := range listRecords(reviser.held) {
 		_ = writer.Add(entry) // writer.err keeps the error.
 	}
 	reviser.held, reviser.heldCount = reviser.held[:0], 0
 }
 
-func (writer *Writer) keepHeldBlock() {
+// addHeldBlock follows the last entry of an unchanged block.
+func (writer *Writer) addHeldBlock(stored []byte) {
 	reviser := writer.reviser
-	writer.addStoredBlock(reviser.held, func() blockHandle { return reviser.heldHandle })
-	reviser.kept, reviser.held, reviser.heldCount = append(reviser.kept, reviser.heldHandle), reviser.held[:0], 0
+	if reviser.stretchBytes += reviser.heldHandle.length; reviser.stretchBytes >= HoleCostBytes {
+		writer.keepStretch()
+	}
+	if reviser.isKeeping {
+		writer.keepBlock(reviser.held, reviser.heldHandle)
+	} else {
+		unchanged := unchangedBlock{reviser.heldHandle, slices.Clone(reviser.held), slices.Clone(stored[:len(stored)-checksumBytes])}
+		reviser.stretch = append(reviser.stretch, unchanged)
+	}
+	reviser.held, reviser.heldCount = reviser.held[:0], 0
+}
+
+// copyStretch precedes a change. It writes the blocks since the previous one again, so that the two leave one hole.
+func (writer *Writer) copyStretch() {
+	reviser := writer.reviser
+	for _, unchanged := range reviser.stretch {
+		writer.addStoredBlock(unchanged.records, func() blockHandle { return writer.storeEncodedBlock(unchanged.encoded) })
+	}
+	reviser.stretch, reviser.stretchBytes, reviser.isKeeping = nil, 0, false
+}
+
+func (writer *Writer) keepStretch() {
+	reviser := writer.reviser
+	for _, unchanged := range reviser.stretch {
+		writer.keepBlock(unchanged.records, unchanged.handle)
+	}
+	reviser.stretch, reviser.isKeeping = nil, true
+}
+
+func (writer *Writer) keepBlock(records []byte, handle blockHandle) {
+	reviser := writer.reviser
+	writer.addStoredBlock(records, func() blockHandle { return handle })
 	// Reading a block is paced as writing half of it.
-	reviser.unpacedBytes += reviser.heldHandle.length
+	reviser.kept, reviser.unpacedBytes = append(reviser.kept, handle), reviser.unpacedBytes+handle.length
 	if reviser.unpacedBytes >= 2*writeBufferBytes && writer.AfterWrite != nil {
 		writer.AfterWrite(int(reviser.unpacedBytes / 2))
 		reviser.unpacedBytes = 0
@@ -172,24 +220,25 @@ func (table *Table) InspectFile() (hasPrevious, hasLater bool, _ error) {
 	return remains != zeros, size > table.Length, err
 }
 
-// TrimFile durably removes all other revisions from the file. Nothing may read or write those.
-func (table *Table) TrimFile() error {
+// TrimFile durably removes all other revisions from the file, and returns the number of its new holes. Nothing may read or write those.
+func (table *Table) TrimFile() (holeCount int, _ error) {
 	holes, err := table.readHoles()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	// The path may name another file by now, whose blocks have other offsets.
 	if err := table.VerifyPath(); err != nil {
-		return err
+		return 0, err
 	}
 	file, err := table.store.files.fs.Open(table.store.files.getPath(table.Number))
 	if err != nil {
-		return table.store.files.makeOpenError(table.Number, err)
+		return 0, table.store.files.makeOpenError(table.Number, err)
 	}
 	// The first hole and the end of the previous footer go last, so that InspectFile can tell whether the rest is gone.
 	err = file.Truncate(table.Length)
 	for _, unused := range slices.Backward(holes) {
 		if unused.isNew && err == nil {
+			holeCount++
 			err = file.PunchHole(unused.offset, min(unused.getEnd(), table.previousLength-footerTrailerBytes)-unused.offset)
 		}
 	}
@@ -201,7 +250,7 @@ func (table *Table) TrimFile() error {
 	}
 	err = errors.Join(err, file.Close())
 	if err != nil {
-		return fmt.Errorf("trim table %d: %w", table.Number, err)
+		return holeCount, fmt.Errorf("trim table %d: %w", table.Number, err)
 	}
-	return nil
+	return holeCount, nil
 }

@@ -260,6 +260,7 @@ func (writer *Writer) recordError(err error) {
 func (writer *Writer) Finish() (*Table, error) {
 	if writer.reviser != nil {
 		writer.addHeldEntries()
+		writer.keepStretch()
 	}
 	if writer.collector.EntryCount == 0 {
 		writer.recordError(errors.New("it has no entry"))

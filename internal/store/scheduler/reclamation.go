@@ -14,9 +14,10 @@ const (
 	// spaceCheckSweepCount is how many sweeps pass between two estimates for one shard, unless a disk is full.
 	spaceCheckSweepCount = 20
 	// A table is rewritten once the first of these fractions is garbage; the second within
-	// reclamationBytesPerSecond of output; and the third on a full disk.
+	// reclamationBytesPerSecond of output, on a disk with less than roomyDiskFraction available; and the third on a full disk.
 	cheapGarbageFraction, budgetedGarbageFraction, fullDiskGarbageFraction = 0.5, 0.1, 0.04
 	reclamationBytesPerSecond                                              = 2 << 20
+	roomyDiskFraction                                                      = 0.3
 	// maxReclamationDebtBytes is how far the output may be ahead of that rate.
 	maxReclamationDebtBytes = 512 << 20
 )
@@ -92,11 +93,12 @@ func (scheduler *Scheduler) getSpaceOptions() lsm.PlanOptions {
 	state := &scheduler.compactions
 	options := lsm.PlanOptions{
 		ToleratesGarbage: !state.isSpaceNeeded, IsDiskFull: scheduler.Disk.IsFull(), MinReclaimedFraction: cheapGarbageFraction,
-		MaxReclamationBytes: max(scheduler.Disk.GetCompactionSpace()-state.runningBytes, 0), HasSpaceLimit: true,
+		MaxReclamationBytes: max(scheduler.Disk.GetCompactionSpace()-state.runningBytes, 0), HasSpaceLimit: true, FanIn: scheduler.MergeFanIn,
 	}
 	if options.IsDiskFull {
 		options.MinReclaimedFraction = fullDiskGarbageFraction
-	} else if state.reclamationDebtBytes < maxReclamationDebtBytes {
+	} else if usage := scheduler.Disk.GetUsage(); state.reclamationDebtBytes < maxReclamationDebtBytes &&
+		float64(usage.AvailableBytes) < roomyDiskFraction*float64(usage.TotalBytes) {
 		options.MinReclaimedFraction = budgetedGarbageFraction
 	}
 	return options

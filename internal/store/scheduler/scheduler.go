@@ -83,6 +83,8 @@ type Budgets struct {
 	ReplayEntryCount int64
 	// CompactionCount is how many compactions may run at once.
 	CompactionCount int
+	// MergeFanIn is lsm.PlanOptions.FanIn.
+	MergeFanIn int
 	// CrossShardOperationCount is that of replica.MemoryLimits.
 	CrossShardOperationCount int
 	// TombstoneBytes is the memory of the node's range tombstones from which it refuses large purges, or zero for no limit.
