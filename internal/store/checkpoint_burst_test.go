@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,29 +30,58 @@ func (set *countingReplicaSet) DescribeLogOwner(id identity.ShardID) scheduler.L
 	return set.ReplicaSet.DescribeLogOwner(id)
 }
 
-// countCheckpointBurstSteps makes shardCount replicas of one node checkpoint at once, and then compact.
-func countCheckpointBurstSteps(t *testing.T, shardCount int) *countingReplicaSet {
-	const splitKeyCount, tableCount = 40, 4
-	cluster := startTestClusterWithMemory(t, 5, 256<<20)
+func makeShardKey(index int) string { return fmt.Sprintf("%04d", index) }
+
+// startClusterWithShards has a shard for each makeShardKey below shardCount, which is a multiple of 40.
+func startClusterWithShards(t *testing.T, memoryBytes int64, shardCount int) *testCluster {
+	const splitKeyCount = 40
+	cluster := startTestClusterWithMemory(t, 5, memoryBytes)
 	cluster.restartWithHistory(time.Hour)
-	makeKey := func(index int) string { return fmt.Sprintf("%04d", index) }
 	for first := shardCount - splitKeyCount; first >= 0; first -= splitKeyCount {
 		var keys [][]byte
 		var ids []identity.ShardID
 		for index := first; index < first+splitKeyCount; index++ {
-			keys, ids = append(keys, []byte(makeKey(index))), append(ids, identity.ShardID(100+index))
+			keys, ids = append(keys, []byte(makeShardKey(index))), append(ids, identity.ShardID(100+index))
 		}
 		cluster.world.RunFor(2 * time.Second)
 		leader := cluster.waitForLeader()
 		cluster.runOperation(leader, func(done func(*pb.Error)) { leader.store.Split(testShardID, keys, ids, done) })
 	}
 	cluster.world.RunFor(5 * time.Second)
+	return cluster
+}
+
+// The write buffers stay small, so only the log's limit causes checkpoints.
+func TestCheckpointsThatTheLogForcesAreStaggered(t *testing.T) {
+	t.Parallel()
+	const shardCount, intervalCount, putsPerInterval = 80, 100, 40
+	cluster := startClusterWithShards(t, 16<<20, shardCount)
+	observed := cluster.waitForLeader().store
+	var counts []int64
+	for interval := range intervalCount {
+		previousCount := observed.engine.GetStats().CheckpointCount
+		for index := range putsPerInterval {
+			cluster.put(makeShardKey((interval*putsPerInterval+index)%shardCount), "value")
+			cluster.world.RunFor(250 * time.Millisecond)
+		}
+		counts = append(counts, observed.engine.GetStats().CheckpointCount-previousCount)
+	}
+	t.Log(counts)
+	assert.Positive(t, slices.Max(counts))
+	assert.Less(t, slices.Max(counts), int64(shardCount/4), "checkpoints in 10 s")
+	assert.LessOrEqual(t, observed.log.GetBytes(), observed.Scheduler.LogBytes*5/4)
+}
+
+// countCheckpointBurstSteps makes shardCount replicas of one node checkpoint at once, and then compact.
+func countCheckpointBurstSteps(t *testing.T, shardCount int) *countingReplicaSet {
+	const tableCount = 4
+	cluster := startClusterWithShards(t, 256<<20, shardCount)
 	observed := cluster.waitForLeader().store
 	compactionCount := observed.Scheduler.CompactionCount
-	observed.Scheduler.CompactionCount = 0
+	observed.Scheduler.CompactionCount, observed.Scheduler.MergeFanIn = 0, tableCount
 	for round := range tableCount + 1 {
 		for index := range shardCount {
-			cluster.put(makeKey(index), "value")
+			cluster.put(makeShardKey(index), "value")
 		}
 		if round < tableCount {
 			for local := range observed.listReplicas() {

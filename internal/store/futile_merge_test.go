@@ -12,13 +12,14 @@ import (
 	"github.com/wilvane/tidemark/internal/env/memfs"
 )
 
-// The fourth table makes a merge of tables due on a disk that has 4 MiB, which is above its reservations.
+// A merge of all runs becomes due on a disk that has 4 MiB, which is above its reservations.
 func TestMergeOfTablesThatDidNotFitIsNotRepeatedInEachSweep(t *testing.T) {
 	cluster := startClusterWithHistory(t, time.Hour)
 	node, value, tableCount := cluster.nodes[0], makeIncompressibleValue(128<<10), 0
+	node.store.Scheduler.MergeFanIn = 100
 	putRows := func(tableIndex, rowCount int) {
 		for row := range rowCount {
-			cluster.put(fmt.Sprintf("%d/%02d", tableIndex, row), value)
+			cluster.put(fmt.Sprintf("%02d/%d", row, tableIndex), value)
 		}
 		node.process.Post(node.store.shardsByID[testShardID].replica.RequestCheckpoint)
 		cluster.world.RunFor(5 * time.Second)
@@ -31,6 +32,9 @@ func TestMergeOfTablesThatDidNotFitIsNotRepeatedInEachSweep(t *testing.T) {
 	require.True(t, node.store.Disk.IsFull())
 	require.False(t, node.store.Disk.RefusesPointDeletes())
 	putRows(3, 1)
+	tree := node.store.shardsByID[testShardID].replica.GetMachine().GetTree()
+	runCount := tree.GetStats().RunCount
+	node.store.Scheduler.MergeFanIn = runCount
 	node.fileSystem.SetInjector(func(operation memfs.Operation, path string) error {
 		if operation == memfs.OperationCreate && strings.HasSuffix(path, ".table") {
 			tableCount++
@@ -40,9 +44,8 @@ func TestMergeOfTablesThatDidNotFitIsNotRepeatedInEachSweep(t *testing.T) {
 	cluster.world.RunFor(2 * time.Minute)
 	assert.Less(t, tableCount, 10, "only checkpoints may create tables")
 
-	tree := node.store.shardsByID[testShardID].replica.GetMachine().GetTree()
-	require.GreaterOrEqual(t, tree.GetStats().TableCount, 4)
+	require.GreaterOrEqual(t, tree.GetStats().RunCount, runCount)
 	require.NoError(t, node.fileSystem.Remove("/data/filler"))
 	cluster.world.RunFor(time.Minute)
-	assert.Less(t, tree.GetStats().TableCount, 4, "the merge runs once its output fits")
+	assert.Less(t, tree.GetStats().RunCount, 4, "the merge runs once its output fits")
 }

@@ -44,6 +44,6 @@ func TestPurgeFreesADiskThatOneShardNearlyFills(t *testing.T) {
 		cluster.world.RunFor(3 * time.Minute)
 		return node.getFileBytes(".table") < tableBytes*3/4
 	}
-	require.True(t, isFreed(300))
+	require.True(t, isFreed(140))
 	require.True(t, isFreed(120))
 }

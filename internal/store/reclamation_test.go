@@ -38,7 +38,7 @@ func (cluster *testCluster) getMaxFileBytes(suffix string) (maxBytes int) {
 
 func (node *testNode) getFileBytes(suffix string) (byteCount int) {
 	for _, name := range node.listFiles(suffix) {
-		byteCount += len(node.fileSystem.ReadFile(name))
+		byteCount += node.fileSystem.GetAllocatedBytes(name)
 	}
 	return byteCount
 }
@@ -102,6 +102,11 @@ func TestIdleShardFreesSpaceWithinAMinuteAfterTheHistory(t *testing.T) {
 			threshold := leader.GetState().GCThreshold
 			cluster.waitUntil("a regular step", history, func() bool { return leader.GetState().GCThreshold > threshold })
 			cluster.world.RunFor(5 * time.Second)
+			for _, node := range cluster.nodes {
+				if deletion.tenantCount < 2 { // Less than half of a table is rewritten only on a disk that is over 70% full.
+					cluster.fillDisk(node, 18<<20)
+				}
+			}
 			readTimestamp := cluster.put("last", "value")
 			cluster.deleteTenants(deletion.tenantCount, rowCount, deletion.usesPointDeletes)
 			cluster.world.RunFor(history - time.Second)
@@ -112,6 +117,18 @@ func TestIdleShardFreesSpaceWithinAMinuteAfterTheHistory(t *testing.T) {
 			require.Equal(t, "value", cluster.get("last"))
 		})
 	}
+}
+
+func TestRoomyDiskLeavesAQuarterOfGarbageToTheErasure(t *testing.T) {
+	cluster := startClusterWithHistory(t, 20*time.Second)
+	rowCount := cluster.putTenantRows(400)
+	cluster.requestCheckpoints()
+	cluster.world.RunFor(time.Minute)
+	engine := cluster.waitForLeader().store.engine
+	compactedBytes := engine.GetStats().CompactedBytes
+	cluster.deleteTenants(1, rowCount, false)
+	cluster.world.RunFor(3 * time.Minute)
+	require.Equal(t, compactedBytes, engine.GetStats().CompactedBytes)
 }
 
 func TestShorterHistoryFreesAFullDiskAtOnce(t *testing.T) {

@@ -274,6 +274,16 @@ func (system *FS) ReadFile(name string) []byte {
 	return nil
 }
 
+// GetAllocatedBytes returns the length of a file without the whole pages in its holes, or zero if it is absent.
+func (system *FS) GetAllocatedBytes(name string) int {
+	system.mutex.Lock()
+	defer system.mutex.Unlock()
+	if node := system.names[path.Clean(name)]; node != nil {
+		return len(node.data) - len(node.freedPages)*pageBytes
+	}
+	return 0
+}
+
 func newPathError(operation Operation, name string, err error) error {
 	return &fs.PathError{Op: string(operation), Path: name, Err: err}
 }

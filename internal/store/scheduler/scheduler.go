@@ -43,8 +43,9 @@ type ShardState struct {
 	needsCompaction, isCompacting bool
 	nextGCTime, nextEvictionTime  time.Duration
 	// maxStartTime is the latest start of the process that the GC threshold implied when it first led the shard, or zero.
-	maxStartTime hlc.Timestamp
-	backupWait   backupWait
+	maxStartTime  hlc.Timestamp
+	backupWait    backupWait
+	checkpointAge checkpointAge
 	// sweepNumber is that of the last sweep that has visited the shard, and measured usage.
 	sweepNumber, previousSweepNumber uint64
 	usage                            shardUsage
@@ -146,8 +147,10 @@ func (scheduler *Scheduler) AttachStorage(engine *lsm.Engine, log *raftlog.Log, 
 func (scheduler *Scheduler) SweepReplicas(now time.Duration) {
 	shards := scheduler.startSweep()
 	physicalTime, gcTime := scheduler.Clock.GetPhysicalTime(), scheduler.getGCTime()
+	logWrittenBytes := scheduler.log.GetStats().WrittenBytes
 	for _, local := range shards {
 		scheduler.advanceErasure(local, physicalTime)
+		scheduler.staggerCheckpoint(local, logWrittenBytes)
 		scheduler.reclaimSpace(local)
 		if merge := local.Replica.GetMachine().GetTree().PlanTombstoneMerge(); merge != nil {
 			scheduler.Executor.Submit(env.TaskBackground, merge)
