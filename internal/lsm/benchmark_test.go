@@ -31,6 +31,7 @@ func newLoadedTree(b *testing.B, bufferBytes, cacheBytes int64) *loadedTree {
 func newLoadedTreeOn(b *testing.B, fileSystem env.FS, bufferBytes, cacheBytes int64) *loadedTree {
 	engine, _, err := Open(Options{FS: fileSystem, Directory: b.TempDir(), BlockCacheBytes: cacheBytes})
 	require.NoError(b, err)
+	engine.EnableBoundedTables()
 	b.Cleanup(func() { require.NoError(b, engine.Close()) })
 	trees, err := engine.CreateTrees([]TreeSpec{{ShardID: 1}})
 	require.NoError(b, err)

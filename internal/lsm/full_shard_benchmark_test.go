@@ -157,7 +157,7 @@ func BenchmarkFullShard(b *testing.B) {
 				shard.putRows(*benchmarkRowsPerRead)
 				shard.countRequests(1, shard.readNewestPage)
 			}
-			totals["runs"] += float64(shard.GetStats().TableCount)
+			totals["runs"] += float64(shard.GetStats().RunCount)
 			for index, read := range []func(){shard.readNewestPage, shard.readOlderPage, shard.readRow} {
 				name, startCPU := []string{"newest-page", "older-page", "get"}[index], getProcessCPU()
 				measureMeanNanoseconds(timedReadCount, read)

@@ -103,6 +103,7 @@ func newMessagingNode(b *testing.B) *messagingNode {
 	}
 	engine, _, err := Open(Options{FS: osfs.New(), Directory: b.TempDir(), BlockCacheBytes: *benchmarkCache << 20})
 	require.NoError(b, err)
+	engine.EnableBoundedTables()
 	b.Cleanup(func() { require.NoError(b, engine.Close()) })
 	node := &messagingNode{b: b, random: rand.New(rand.NewPCG(*benchmarkSeed, 0)), engine: engine, clock: hlc.MinValidTimestamp}
 	var cumulativeWeights []float64
@@ -321,7 +322,7 @@ func BenchmarkMessaging(b *testing.B) {
 	b.ReportMetric(flushedBytes/float64(counters.rowCount), "flushed-B/row")
 	b.ReportMetric(1+float64(stats.CompactedBytes-startStats.CompactedBytes)/flushedBytes, "write-amplification")
 	b.ReportMetric(float64(stats.CopiedBlockCount-startStats.CopiedBlockCount)/float64(stats.CompactedBytes-startStats.CompactedBytes)*(1<<20), "copied-blocks/MiB")
-	b.ReportMetric(float64(stats.TableCount)/shardCount, "tables/shard")
+	b.ReportMetric(float64(stats.RunCount)/shardCount, "runs/shard")
 	b.ReportMetric(float64(stats.CacheMissCount-startStats.CacheMissCount)/float64(counters.scanCount), "block-reads/scan")
 	b.ReportMetric(float64(stats.IndexedPageCount-startStats.IndexedPageCount)/float64(counters.scanCount), "indexed/scan")
 	b.ReportMetric(float64(stats.VisibilityBytes>>10), "visibility-KiB")
