@@ -26,3 +26,6 @@ func (directory *Directory) ListRouteChanges(position FeedPosition) ([]*pb.Route
 	}
 	return routes, changes.NextPosition
 }
+
+// CountListedShards returns the number of descriptors that the loop has visited in listings of the node's copy.
+func (directory *Directory) CountListedShards() uint64 { return directory.catalog.ListedShardCount }

@@ -179,3 +179,23 @@ func TestReportsDoNotRepeatWhatTheFeedHasNotReturnedYet(t *testing.T) {
 		require.Equal(t, 1, count, "%v", key)
 	}
 }
+
+// The other parts of a scrape read only the node's store.
+func TestScrapeAndIdleLoopVisitNoMoreShardsInALargerCluster(t *testing.T) {
+	cluster := newTreeCluster(t, 7, directory.Tuning{})
+	cluster.preSplit(7)
+	observer := cluster.nodes[6]
+	countVisits := func(addedCount int) uint64 {
+		cluster.addShards(addedCount)
+		cluster.waitForShards(5 * time.Second)
+		initialCount := observer.Directory.CountListedShards()
+		require.Empty(t, observer.Directory.ListMissingReplicas())
+		require.NoError(t, observer.Directory.CheckReadiness())
+		require.Zero(t, observer.Directory.PrepareOfflineShardCount()())
+		cluster.world.RunFor(10 * time.Second)
+		return observer.Directory.CountListedShards() - initialCount
+	}
+	expected := countVisits(500)
+	require.Positive(t, expected)
+	require.Equal(t, expected, countVisits(4500))
+}

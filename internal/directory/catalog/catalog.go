@@ -30,6 +30,8 @@ type Catalog struct {
 	// ownShards has the descriptors that name ownNode.
 	ownNode   identity.NodeID
 	ownShards btree.Map[identity.ShardID, *pb.ShardDescriptor]
+	// ListedShardCount counts the descriptors that ListShards and ListOwnShards have yielded.
+	ListedShardCount uint64
 	// replicaCounts has no zero values.
 	replicaCounts map[identity.NodeID]int
 	// shardCounts is indexed by the number of voters.

@@ -70,17 +70,20 @@ func (catalog *Catalog) CountShards() int { return catalog.shards.Len() }
 
 // ListShards yields all descriptors in ID order. The catalog must not change meanwhile.
 func (catalog *Catalog) ListShards() iter.Seq[*pb.ShardDescriptor] {
-	return listDescriptors(&catalog.shards)
+	return listDescriptors(&catalog.shards, &catalog.ListedShardCount)
 }
 
 // ListOwnShards is ListShards for the descriptors that name the node of NewForNode.
 func (catalog *Catalog) ListOwnShards() iter.Seq[*pb.ShardDescriptor] {
-	return listDescriptors(&catalog.ownShards)
+	return listDescriptors(&catalog.ownShards, &catalog.ListedShardCount)
 }
 
-func listDescriptors(shards *btree.Map[identity.ShardID, *pb.ShardDescriptor]) iter.Seq[*pb.ShardDescriptor] {
+func listDescriptors(shards *btree.Map[identity.ShardID, *pb.ShardDescriptor], count *uint64) iter.Seq[*pb.ShardDescriptor] {
 	return func(yield func(*pb.ShardDescriptor) bool) {
-		shards.Scan(func(_ identity.ShardID, descriptor *pb.ShardDescriptor) bool { return yield(descriptor) })
+		shards.Scan(func(_ identity.ShardID, descriptor *pb.ShardDescriptor) bool {
+			*count++
+			return yield(descriptor)
+		})
 	}
 }
 
@@ -123,5 +126,5 @@ func (snapshot ShardSnapshot) GetShardAt(index int) *pb.ShardDescriptor {
 
 // ListShards yields all descriptors in ID order.
 func (snapshot ShardSnapshot) ListShards() iter.Seq[*pb.ShardDescriptor] {
-	return listDescriptors(snapshot.shards)
+	return listDescriptors(snapshot.shards, new(uint64))
 }

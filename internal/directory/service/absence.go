@@ -62,30 +62,31 @@ func (service *Service) pollExposure() {
 	}
 	deadline := time.Duration(service.catalog.GetNode(service.options.NodeID).GetRetention().GetErasureDeadlineNanoseconds())
 	state.nextPollTime = now + max(time.Second, deadline/absencePollsPerDeadline)
-	if !service.hasShardWithout(absentIDs) {
-		return
-	}
 	state.isPolling = true
-	service.collectAbsentWatermarks(reportingIDs, absences, func(marks watermark.Map) {
-		state.isPolling = false
-		if marks.Base != 0 && service.isServing() {
-			state.nodeIDs, state.watermarks = absentIDs, marks
-			service.storeAbsences(absences)
+	service.findShardWithout(absentIDs, func(isFound bool) {
+		if state.isPolling = isFound; !isFound {
+			return
 		}
+		service.collectAbsentWatermarks(reportingIDs, absences, func(marks watermark.Map) {
+			state.isPolling = false
+			if marks.Base != 0 && service.isServing() {
+				state.nodeIDs, state.watermarks = absentIDs, marks
+				service.storeAbsences(absences)
+			}
+		})
 	})
 }
 
-func (service *Service) hasShardWithout(sortedNodeIDs []identity.NodeID) bool {
+// findShardWithout reports whether some data shard has no replica on sortedNodeIDs.
+func (service *Service) findShardWithout(sortedNodeIDs []identity.NodeID, done func(isFound bool)) {
 	isListed := func(member *pb.ReplicaDescriptor) bool {
 		_, isFound := slices.BinarySearch(sortedNodeIDs, member.GetNode())
 		return isFound
 	}
-	for descriptor := range service.catalog.ListShards() {
-		if !descriptor.GetShardID().IsSystem() && !slices.ContainsFunc(descriptor.Replicas, isListed) {
-			return true
-		}
-	}
-	return false
+	isFound := false
+	service.visitShardsInSteps(func(descriptor *pb.ShardDescriptor) {
+		isFound = isFound || !descriptor.GetShardID().IsSystem() && !slices.ContainsFunc(descriptor.Replicas, isListed)
+	}, func() { done(isFound) })
 }
 
 // collectAbsentWatermarks asks each of nodeIDs once. The result is zero unless a leader of each shard answers.

@@ -21,8 +21,8 @@ import (
 const (
 	serviceRestartDelay = 200 * time.Millisecond
 	serviceTickInterval = 250 * time.Millisecond
-	// A write takes no more operations once it has maxWriteBytes.
-	maxWriteBytes           = 1 << 20
+	// A write takes no more operations once it has maxWriteBytes, about 600 descriptors, which one callback applies.
+	maxWriteBytes           = 64 << 10
 	maxQueuedOperationCount = 8192
 )
 
