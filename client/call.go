@@ -196,8 +196,13 @@ func (call *call) IsBypassed(node identity.NodeID) bool {
 
 // FindResponsiveNode implements routing.ClientConnections. The caller holds routeMutex.
 func (call *call) FindResponsiveNode() identity.NodeID {
+	gateway := &call.client.lookups.gateway
+	if node := identity.NodeID(gateway.Load()); call.retry.GetLastFailure() == nil && call.client.connections[node].isResponsive(call.attemptTime) {
+		return node
+	}
 	for node, connection := range call.client.connections {
 		if connection.isResponsive(call.attemptTime) {
+			gateway.Store(uint32(node))
 			return node
 		}
 	}

@@ -145,7 +145,9 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	}
 	client.goroutines.Go(client.monitor.run)
 	client.goroutines.Go(client.watchSuccessors)
-	client.goroutines.Go(client.runLookups)
+	for range lookupWorkerCount {
+		client.goroutines.Go(client.runLookups)
+	}
 	return client, nil
 }
 

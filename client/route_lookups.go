@@ -13,18 +13,26 @@ import (
 )
 
 const (
-	// defaultMaxRouteCount is the number of routes in one lookup, about 100 KB. A client of a smaller cluster starts with all of them.
+	// defaultMaxRouteCount is the most routes of one lookup, about 100 KB. A client of a smaller cluster starts with all of them.
 	defaultMaxRouteCount = 1024
+	// The first lookup asks for firstRouteCount routes, which is enough for a brief client. Each doubles that.
+	firstRouteCount = 64
+	// lookupWorkerCount is the number of concurrent lookups.
+	lookupWorkerCount = 4
 	// maxQueuedLookupCount bounds the queue. The next call for its key repeats a lookup that was dropped.
 	maxQueuedLookupCount = 64
 )
 
-// routeLookups fetches the routes of a large cluster as calls need them, one lookup at a time. No call waits for that:
+// routeLookups fetches the routes of a large cluster as calls need them. No call waits for that:
 // any node forwards a call without a route.
 type routeLookups struct {
 	// isEnabled is set once a node has omitted the routes because they are too many.
 	isEnabled atomic.Bool
 	queue     chan routeLookup
+	// fetchCount is the number of lookups that were sent.
+	fetchCount atomic.Uint64
+	// gateway is the node that last forwarded a call without a route. A new one for each call would connect all pairs of nodes.
+	gateway atomic.Uint32
 }
 
 // routeLookup is obsolete once key no longer has staleRoute, which is nil for a key without a route.
@@ -58,9 +66,6 @@ func (client *Client) runLookups() {
 		case <-client.lifetime.Done():
 		case <-time.After(routing.AddJitter(routing.MaxBackoff, rand.Float64())):
 		}
-		for len(client.lookups.queue) > 0 {
-			<-client.lookups.queue
-		}
 	}
 }
 
@@ -75,7 +80,9 @@ func (client *Client) lookUpRoutes(ctx context.Context, lookup routeLookup) bool
 	}
 	ctx, cancel := context.WithTimeout(ctx, routing.AttemptTimeout)
 	defer cancel()
-	query := routeQuery{span: pb.NewSpan(segment.Span), nearKey: lookup.key, maxRouteCount: client.options.maxRouteCount}
+	const maxDoublingCount = 16
+	routeCount := min(firstRouteCount<<min(client.lookups.fetchCount.Add(1)-1, maxDoublingCount), client.options.maxRouteCount)
+	query := routeQuery{span: pb.NewSpan(segment.Span), nearKey: lookup.key, maxRouteCount: routeCount}
 	_, err := client.fetchRoutesFromAnyNode(ctx, query, endpointDelay)
 	return err == nil && client.findKeySegment(lookup.key).Route != lookup.staleRoute
 }

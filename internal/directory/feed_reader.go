@@ -12,10 +12,8 @@ import (
 // feedReader applies the service's feeds and the pages of other nodes, and tracks how complete the node's copy is.
 type feedReader struct {
 	*Directory
-	// previousHints is the node's last position under the previous service, and completeHints the last one without a gap.
-	previousHints, completeHints catalog.HintPosition
-	// hasEarlierHints is set once the node has the hints from before its start. A new service may not have collected them yet.
-	hasEarlierHints bool
+	// previousHints is the node's last position under the previous service.
+	previousHints catalog.HintPosition
 	// settingsThrough is a sequence through which the node has every setting.
 	settingsThrough uint64
 	// waiters have their sequences.
@@ -54,36 +52,17 @@ func (reader *feedReader) readFeed(feed *directorypb.Feed) (isValid bool) {
 	if position := reader.leaderLog.GetPosition(); position.ServiceID != feed.ServiceId {
 		reader.previousHints = position
 	}
-	reader.leaderLog.AddFeed(feed)
-	for index, hint := range feed.Hints {
-		reader.addHint(&directorypb.LeaderHint{
-			ShardId: hint.ShardId, NodeId: hint.NodeId, Term: hint.Term,
-			AnnouncedServiceId: feed.ServiceId, AnnouncedSequence: catalog.GetMaxHintSequence(feed, index),
-		})
-	}
-	if !feed.HasMore && feed.HintSequence >= feed.LastHintSequence {
-		reader.completeHints = reader.leaderLog.GetPosition()
-		reader.hasEarlierHints = reader.hasEarlierHints || feed.ClusterLoad != nil // The service has had a report from every node.
-	}
+	reader.readHints(feed)
 	return true
 }
 
-// readPage applies the page of another node. Its hints do not count as announced: the present service may lack them.
+// readPage applies the page of another node.
 func (reader *feedReader) readPage(page *directorypb.Feed) (isValid bool) {
 	if !reader.readRecords(page) {
 		return false
 	}
 	if page.ServiceId == reader.leaderLog.GetPosition().ServiceID {
-		reader.leaderLog.AddPage(page)
-		for _, hint := range page.Hints {
-			reader.addHint(hint)
-		}
-		if page.HintCursor == 0 {
-			reader.hasEarlierHints = true
-			if position := (catalog.HintPosition{ServiceID: page.ServiceId, Sequence: page.HintSequence}); reader.completeHints.IsBefore(position) {
-				reader.completeHints = position
-			}
-		}
+		reader.readHints(page)
 	}
 	if len(page.Records) > 0 {
 		reader.applyClusterState()
@@ -92,12 +71,18 @@ func (reader *feedReader) readPage(page *directorypb.Feed) (isValid bool) {
 	return true
 }
 
-func (reader *feedReader) addHint(hint *directorypb.LeaderHint) {
-	reader.stats.ReceivedHintCount++
-	if shardID := identity.ShardID(hint.ShardId); hint.AnnouncedServiceId != 0 || hint.Term > reader.hints[shardID].GetTerm() {
-		reader.hints[shardID] = hint
-		reader.publishShard(shardID)
-	}
+func (reader *feedReader) readHints(page *directorypb.Feed) {
+	reader.stats.ReceivedHintCount += uint64(len(page.Hints))
+	reader.leaderLog.AddFeed(page, func(hint *directorypb.LeaderHint, sequence uint64) {
+		shardID := identity.ShardID(hint.ShardId)
+		known := reader.hints[shardID]
+		reader.hints[shardID] = &directorypb.LeaderHint{
+			ShardId: hint.ShardId, NodeId: hint.NodeId, Term: hint.Term, AnnouncedServiceId: page.ServiceId, AnnouncedSequence: sequence,
+		}
+		if hint.Term != known.GetTerm() { // A new service repeats every hint.
+			reader.publishShard(shardID)
+		}
+	})
 }
 
 // updateWaiters follows the response to a report. added have waited for that report.

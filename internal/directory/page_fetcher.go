@@ -15,6 +15,9 @@ const (
 	pageTimeout = 2 * maxPageWait
 	// sourceRetryDelay is how long a source is skipped after it has failed, or has had nothing new.
 	sourceRetryDelay = 5 * time.Second
+	// maxWaitCount limits the consecutive empty pages from a source that is catching up. Leaving it at once would move its
+	// descendants towards the root, where they would stay ahead of it.
+	maxWaitCount = 5
 )
 
 var pageMethod = rpc.NewMethod[directorypb.PageRequest, directorypb.Feed](35)
@@ -29,10 +32,8 @@ type pageFetcher struct {
 	lastSequence uint64
 	lastHints    catalog.HintPosition
 	retryTimes   map[identity.NodeID]time.Duration
-	// lastPage came from lastSource.
-	lastPage   *directorypb.Feed
-	lastSource identity.NodeID
-	isInFlight bool
+	waitCount    int
+	isInFlight   bool
 }
 
 func (fetcher *pageFetcher) followFeed(feed *directorypb.Feed) {
@@ -61,7 +62,7 @@ func (fetcher *pageFetcher) hasLostSources() bool {
 }
 
 func (fetcher *pageFetcher) fetchPage() {
-	isBehind := !fetcher.hasSequence(fetcher.lastSequence) || fetcher.feed.completeHints.IsBefore(fetcher.lastHints)
+	isBehind := !fetcher.hasSequence(fetcher.lastSequence) || fetcher.leaderLog.GetPosition().IsBefore(fetcher.lastHints)
 	if fetcher.isInFlight || len(fetcher.sources) == 0 || !isBehind {
 		return
 	}
@@ -73,27 +74,20 @@ func (fetcher *pageFetcher) fetchPage() {
 	options, node := &fetcher.options, identity.NodeID(source.NodeId)
 	fetcher.publishAddress(&directorypb.NodeRecord{Id: source.NodeId, Address: source.Address})
 	fetcher.isInFlight = true
-	pageMethod.Call(options.Endpoint, node, fetcher.makeRequest(node), pageTimeout, func(page *directorypb.Feed, err error) {
-		if err != nil || isEmptyPage(page) || !fetcher.feed.readPage(page) {
-			fetcher.retryTimes[node] = options.Loop.GetMonotonicTime() + sourceRetryDelay
-		}
-		fetcher.isInFlight, fetcher.lastPage, fetcher.lastSource = false, page, node
-		fetcher.fetchPage()
-	})
-}
-
-func (fetcher *pageFetcher) makeRequest(source identity.NodeID) *directorypb.PageRequest {
+	position := fetcher.leaderLog.GetPosition()
 	request := &directorypb.PageRequest{
 		RecordSequence: fetcher.catalog.GetSequence(), SettingSequence: fetcher.catalog.GetSettingSequence(),
-		ServiceId: fetcher.leaderLog.GetPosition().ServiceID,
+		ServiceId: position.ServiceID, HintSequence: position.Sequence,
 	}
-	if reader := fetcher.feed; reader.hasEarlierHints {
-		request.HintServiceId, request.HintSequence = reader.completeHints.ServiceID, reader.completeHints.Sequence
-	}
-	if source == fetcher.lastSource && fetcher.lastPage.GetServiceId() == request.ServiceId {
-		request.HintCursor = fetcher.lastPage.GetHintCursor()
-	}
-	return request
+	pageMethod.Call(options.Endpoint, node, request, pageTimeout, func(page *directorypb.Feed, err error) {
+		if err == nil && isEmptyPage(page) && page.HasMore && fetcher.waitCount < maxWaitCount {
+			fetcher.waitCount++
+		} else if fetcher.waitCount = 0; err != nil || isEmptyPage(page) || !fetcher.feed.readPage(page) {
+			fetcher.retryTimes[node] = options.Loop.GetMonotonicTime() + sourceRetryDelay
+		}
+		fetcher.isInFlight = false
+		fetcher.fetchPage()
+	})
 }
 
 func isEmptyPage(page *directorypb.Feed) bool {

@@ -21,40 +21,50 @@ type pageServer struct {
 }
 
 type pageCall struct {
-	request  *directorypb.PageRequest
-	respond  func(*directorypb.Feed)
-	deadline time.Duration
+	request *directorypb.PageRequest
+	respond func(*directorypb.Feed)
+	// hasWaited is set once a timer will set isExpired.
+	hasWaited, isExpired bool
+	// hasAdvanced is set if the node is fetching pages itself, and has received some during the wait.
+	hasAdvanced bool
 }
 
 func (server *pageServer) handleRequest(_ identity.NodeID, request *directorypb.PageRequest, respond func(*directorypb.Feed)) {
-	loop := server.options.Loop
-	call := &pageCall{request: request, respond: respond, deadline: loop.GetMonotonicTime() + maxPageWait}
-	server.serveCall(call, func() {
-		loop.Schedule(maxPageWait, func() {
-			if index := slices.Index(server.waiting, call); index >= 0 {
-				server.waiting = slices.Delete(server.waiting, index, index+1)
-				respond(&directorypb.Feed{})
-			}
-		})
-		if !server.fetcher.isInFlight {
-			server.reporter.requestReport()
-		}
-	})
+	server.serveCall(&pageCall{request: request, respond: respond})
 }
 
-// serveCall answers call in its turn, or makes it wait and runs onWait.
-func (server *pageServer) serveCall(call *pageCall, onWait func()) {
+// serveCall answers call in its turn, unless it must wait.
+func (server *pageServer) serveCall(call *pageCall) {
 	server.pacer.Submit(func() int {
 		page, cost := server.makePage(call.request)
-		if isEmptyPage(page) && server.options.Loop.GetMonotonicTime() < call.deadline {
-			server.waiting = append(server.waiting, call)
-			onWait()
+		if isEmptyPage(page) && !call.isExpired {
+			server.holdCall(call)
 			return 0
 		}
+		page.HasMore = isEmptyPage(page) && call.hasAdvanced
 		server.stats.ServedPageCount++
 		call.respond(page)
 		return service.FeedCost + cost
 	})
+}
+
+func (server *pageServer) holdCall(call *pageCall) {
+	if server.waiting = append(server.waiting, call); call.hasWaited {
+		return
+	}
+	call.hasWaited = true
+	startCount := server.stats.ReceivedRecordCount + server.stats.ReceivedHintCount
+	server.options.Loop.Schedule(maxPageWait, func() {
+		call.isExpired = true
+		call.hasAdvanced = server.fetcher.isInFlight && server.stats.ReceivedRecordCount+server.stats.ReceivedHintCount > startCount
+		if index := slices.Index(server.waiting, call); index >= 0 {
+			server.waiting = slices.Delete(server.waiting, index, index+1)
+			server.serveCall(call)
+		}
+	})
+	if !server.fetcher.isInFlight {
+		server.reporter.requestReport()
+	}
 }
 
 // makePage gives the hints up to half of a page, so that neither they nor the records wait for the other.
@@ -65,7 +75,7 @@ func (server *pageServer) makePage(request *directorypb.PageRequest) (page *dire
 		return page, 0
 	}
 	maxCost := server.options.Tuning.FeedPageCost
-	cost = server.leaderLog.FillPage(page, request, server.feed.completeHints, max(maxCost/2, 1))
+	cost = server.leaderLog.FillPage(page, request, max(maxCost/2, 1))
 	return page, cost + server.catalog.FillPage(page, request, max(maxCost-cost, 1))
 }
 
@@ -73,6 +83,6 @@ func (server *pageServer) serveWaitingRequests() {
 	calls := server.waiting
 	server.waiting = nil
 	for _, call := range calls {
-		server.serveCall(call, func() {})
+		server.serveCall(call)
 	}
 }

@@ -63,7 +63,7 @@ func TestRouteChangesFromRandomNodesReproduceTheTable(t *testing.T) {
 	getHintCount := func(stats directory.Stats) uint64 { return stats.ReceivedHintCount }
 	hintCount := cluster.sumStats(getHintCount)
 	require.Less(t, followChanges(), 12, "only some leaders have changed")
-	require.Less(t, cluster.sumStats(getHintCount)-hintCount, uint64(12*len(cluster.nodes)), "every node has got every hint again")
+	require.Less(t, cluster.sumStats(getHintCount)-hintCount, uint64(2*12*len(cluster.nodes)), "a new service repeats each hint once")
 
 	cluster.restartNodes(cluster.nodes...)
 	require.GreaterOrEqual(t, followChanges(), 12)

@@ -199,3 +199,24 @@ func TestScrapeAndIdleLoopVisitNoMoreShardsInALargerCluster(t *testing.T) {
 	require.Positive(t, expected)
 	require.Equal(t, expected, countVisits(4500))
 }
+
+// The hints of a restart arrive faster than a slow network passes them on, so no node has all of them for a while.
+func TestTreeKeepsItsShapeDuringALongBurst(t *testing.T) {
+	const nodeCount, fanOut, hintCount, pageCost = 31, 2, 12_000, 8
+	cluster := newTreeCluster(t, nodeCount, directory.Tuning{FeedFanOut: fanOut, FeedPageCost: pageCost})
+	initialHintCount := cluster.sumStats(countHints)
+	require.Nil(t, cluster.run(cluster.getDirectoryLeader(), func(via *directory.Directory, done func(*pb.Error)) { via.ReportHints(hintCount, done) }))
+	duration := cluster.waitUntil("every node has every hint", time.Minute, func() bool {
+		return !slices.ContainsFunc(cluster.nodes, func(target *testNode) bool {
+			_, actualCount := target.Directory.CountShardsAndHints()
+			return actualCount < hintCount
+		})
+	})
+	require.Greater(t, duration, 2*time.Second, "the burst must outlast the wait for a page")
+	require.Less(t, cluster.sumStats(countHints)-initialHintCount, uint64(nodeCount*hintCount*101/100))
+	for _, target := range cluster.nodes {
+		require.Less(t, target.Directory.GetStats().ServedPageCount, uint64((fanOut+1)*hintCount/(pageCost/2)), "node %d", target.id)
+	}
+}
+
+func countHints(stats directory.Stats) uint64 { return stats.ReceivedHintCount }

@@ -73,17 +73,7 @@ func (log *ChangeLog[Key, Value]) TakeSnapshot() *ChangeList[Value] {
 // ListFrom yields the latest values whose sequence is at or above firstSequence.
 func (list *ChangeList[Value]) ListFrom(firstSequence uint64) iter.Seq[Value] {
 	return func(yield func(Value) bool) {
-		for entry := range list.listChanges(list.findSerial(firstSequence)) {
-			if !yield(entry.value) {
-				return
-			}
-		}
-	}
-}
-
-func (list *ChangeList[Value]) listChanges(firstSerial uint64) iter.Seq[*change[Value]] {
-	return func(yield func(*change[Value]) bool) {
-		list.changes.Ascend(firstSerial, func(_ uint64, entry *change[Value]) bool { return yield(entry) })
+		list.changes.Ascend(list.findSerial(firstSequence), func(_ uint64, entry *change[Value]) bool { return yield(entry.value) })
 	}
 }
 

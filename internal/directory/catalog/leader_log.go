@@ -20,69 +20,67 @@ func (position HintPosition) IsBefore(other HintPosition) bool {
 // skips those repetitions. The zero value is an empty log.
 type LeaderLog struct {
 	// hints has each hint at its service's offset plus an upper bound of its sequence.
-	hints                  ChangeLog[identity.ShardID, *directorypb.LeaderHint]
+	hints ChangeLog[identity.ShardID, *directorypb.LeaderHint]
+	// current has the hints of the present service, repetitions included, at their sequences.
+	current                ChangeLog[identity.ShardID, *directorypb.LeaderHint]
 	position               HintPosition
 	previousServiceID      uint64
 	offset, previousOffset uint64
 }
 
-// GetMaxHintSequence returns an upper bound of the sequence of feed.Hints[index].
-func GetMaxHintSequence(feed *directorypb.Feed, index int) uint64 {
+// getHintSequence returns the sequence of feed.Hints[index], or an upper bound for a feed of release 0.13.0.
+func getHintSequence(feed *directorypb.Feed, index int) uint64 {
+	if index < len(feed.HintSequences) {
+		return feed.HintSequences[index]
+	}
 	return feed.HintSequence - uint64(len(feed.Hints)-1-index)
 }
 
-// AddFeed logs those of feed.Hints that have a new term.
-func (log *LeaderLog) AddFeed(feed *directorypb.Feed) {
+// AddFeed advances the log past feed, and calls visit with each hint after its position.
+func (log *LeaderLog) AddFeed(feed *directorypb.Feed, visit func(hint *directorypb.LeaderHint, sequence uint64)) {
 	if feed.ServiceId != log.position.ServiceID {
 		log.previousServiceID, log.previousOffset, log.offset = log.position.ServiceID, log.offset, log.hints.GetLastSequence()
-		log.position = HintPosition{ServiceID: feed.ServiceId}
+		log.position, log.current = HintPosition{ServiceID: feed.ServiceId}, ChangeLog[identity.ShardID, *directorypb.LeaderHint]{}
+	}
+	for index, hint := range feed.Hints {
+		shardID, sequence := identity.ShardID(hint.ShardId), getHintSequence(feed, index)
+		if sequence <= log.position.Sequence {
+			continue
+		}
+		visit(hint, sequence)
+		if known := log.hints.Get(shardID); hint.Term > known.GetTerm() {
+			log.hints.Put(shardID, max(log.offset+sequence, log.hints.GetLastSequence()), hint)
+		} else if hint.Term == known.GetTerm() && known != nil {
+			hint = known // The two logs share its memory.
+		}
+		log.current.Put(shardID, sequence, hint)
 	}
 	log.position.Sequence = max(log.position.Sequence, feed.HintSequence)
-	for index, hint := range feed.Hints {
-		log.addHint(hint, GetMaxHintSequence(feed, index))
-	}
 }
 
-// AddPage is AddFeed for a result of FillPage under the service of the last feed.
-func (log *LeaderLog) AddPage(page *directorypb.Feed) {
-	for _, hint := range page.Hints {
-		log.addHint(hint, page.HintSequence)
-	}
-	if page.HintCursor == 0 {
-		log.position.Sequence = max(log.position.Sequence, page.HintSequence)
-	}
-}
-
-func (log *LeaderLog) addHint(hint *directorypb.LeaderHint, maxSequence uint64) {
-	if shardID := identity.ShardID(hint.ShardId); hint.Term > log.hints.Get(shardID).GetTerm() {
-		log.hints.Put(shardID, max(log.offset+maxSequence, log.hints.GetLastSequence(), 1), hint)
-	}
-}
-
-// FillPage adds the hints that request lacks to page, until they cost maxCost. The log has every hint through complete.
-// It leaves page.ServiceId zero unless complete is ahead of the request, under the same service.
-func (log *LeaderLog) FillPage(page *directorypb.Feed, request *directorypb.PageRequest, complete HintPosition, maxCost int) (cost int) {
-	position := HintPosition{request.HintServiceId, request.HintSequence}
-	if complete.ServiceID != request.ServiceId || complete.ServiceID != log.position.ServiceID || !position.IsBefore(complete) {
+// FillPage adds the hints that request lacks to page, until they cost maxCost. It leaves page.ServiceId zero unless the log is
+// ahead of the request, under the same service.
+func (log *LeaderLog) FillPage(page *directorypb.Feed, request *directorypb.PageRequest, maxCost int) (cost int) {
+	if request.ServiceId != log.position.ServiceID || request.HintSequence >= log.position.Sequence {
 		return 0
 	}
-	page.ServiceId, page.HintSequence = complete.ServiceID, complete.Sequence
-	for entry := range log.hints.listChanges(max(request.HintCursor, log.hints.findSerial(log.findSequence(position)+1))) {
-		if entry.sequence > log.offset+complete.Sequence {
-			break
-		}
+	page.ServiceId, page.HintSequence = log.position.ServiceID, log.position.Sequence
+	for hint := range log.current.ListFrom(request.HintSequence + 1) {
+		sequence := log.current.GetSequence(identity.ShardID(hint.ShardId))
 		if cost >= maxCost {
-			page.HintCursor = entry.serial
+			page.HintSequence = sequence - 1
 			break
 		}
-		hint := entry.value
-		page.Hints, cost = append(page.Hints, &directorypb.LeaderHint{ShardId: hint.ShardId, NodeId: hint.NodeId, Term: hint.Term}), cost+HintCost
+		page.Hints, page.HintSequences, cost = append(page.Hints, hint), append(page.HintSequences, sequence), cost+HintCost
 	}
 	return cost
 }
 
 // RemoveShard drops the hint of a merged shard.
-func (log *LeaderLog) RemoveShard(shardID identity.ShardID) { log.hints.Remove(shardID) }
+func (log *LeaderLog) RemoveShard(shardID identity.ShardID) {
+	log.hints.Remove(shardID)
+	log.current.Remove(shardID)
+}
 
 // GetPosition returns the position of the last feed.
 func (log *LeaderLog) GetPosition() HintPosition { return log.position }
@@ -90,11 +88,7 @@ func (log *LeaderLog) GetPosition() HintPosition { return log.position }
 // ListAfter yields the hints that were logged after position, and possibly some earlier ones.
 // For a position before the previous service it yields all. Any goroutine may read the result.
 func (log *LeaderLog) ListAfter(position HintPosition) iter.Seq[*directorypb.LeaderHint] {
-	return log.hints.TakeSnapshot().ListFrom(log.findSequence(position) + 1)
-}
-
-// findSequence returns a sequence in log.hints that precedes every hint after position.
-func (log *LeaderLog) findSequence(position HintPosition) (sequence uint64) {
+	var sequence uint64
 	switch {
 	case !position.IsBefore(log.position):
 		sequence = log.hints.GetLastSequence()
@@ -105,5 +99,5 @@ func (log *LeaderLog) findSequence(position HintPosition) (sequence uint64) {
 	case position.ServiceID == log.previousServiceID:
 		sequence = min(log.previousOffset+position.Sequence, log.offset)
 	}
-	return sequence
+	return log.hints.TakeSnapshot().ListFrom(sequence + 1)
 }

@@ -2324,7 +2324,8 @@ type Feed struct {
 	ServiceId uint64 `protobuf:"fixed64,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
 	// Serialized Records, in sequence order. The service encodes each once for all nodes.
 	Records [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	// The next report should follow at once, for the remaining records and hints.
+	// The next report should follow at once, for the remaining records and hints. In an empty answer to a
+	// PageRequest: the node is catching up itself.
 	HasMore      bool          `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	Hints        []*LeaderHint `protobuf:"bytes,4,rep,name=hints,proto3" json:"hints,omitempty"`
 	HintSequence uint64        `protobuf:"varint,5,opt,name=hint_sequence,json=hintSequence,proto3" json:"hint_sequence,omitempty"`
@@ -2346,8 +2347,8 @@ type Feed struct {
 	HasAllSettings bool `protobuf:"varint,13,opt,name=has_all_settings,json=hasAllSettings,proto3" json:"has_all_settings,omitempty"`
 	// The nodes from which to fetch what the feed omits, in order of preference.
 	Sources []*tidemarkpb.NodeAddress `protobuf:"bytes,14,rep,name=sources,proto3" json:"sources,omitempty"`
-	// Only for a PageRequest. Unless it is zero, more hints up to hint_sequence follow this value.
-	HintCursor    uint64 `protobuf:"varint,15,opt,name=hint_cursor,json=hintCursor,proto3" json:"hint_cursor,omitempty"`
+	// The sequence of each of hints. Release 0.13.0 leaves it empty.
+	HintSequences []uint64 `protobuf:"varint,16,rep,packed,name=hint_sequences,json=hintSequences,proto3" json:"hint_sequences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2494,11 +2495,11 @@ func (x *Feed) GetSources() []*tidemarkpb.NodeAddress {
 	return nil
 }
 
-func (x *Feed) GetHintCursor() uint64 {
+func (x *Feed) GetHintSequences() []uint64 {
 	if x != nil {
-		return x.HintCursor
+		return x.HintSequences
 	}
-	return 0
+	return nil
 }
 
 // PageRequest asks another node for the next records and hints of its copy. The node waits briefly if it has none.
@@ -2508,13 +2509,9 @@ type PageRequest struct {
 	RecordSequence  uint64 `protobuf:"fixed64,1,opt,name=record_sequence,json=recordSequence,proto3" json:"record_sequence,omitempty"`
 	SettingSequence uint64 `protobuf:"fixed64,2,opt,name=setting_sequence,json=settingSequence,proto3" json:"setting_sequence,omitempty"`
 	ServiceId       uint64 `protobuf:"fixed64,3,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
-	// The caller has every hint up to this position.
-	HintServiceId uint64 `protobuf:"fixed64,4,opt,name=hint_service_id,json=hintServiceId,proto3" json:"hint_service_id,omitempty"`
-	HintSequence  uint64 `protobuf:"varint,5,opt,name=hint_sequence,json=hintSequence,proto3" json:"hint_sequence,omitempty"`
-	// That of the recipient's previous page, or zero.
-	HintCursor    uint64 `protobuf:"varint,6,opt,name=hint_cursor,json=hintCursor,proto3" json:"hint_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HintSequence    uint64 `protobuf:"varint,5,opt,name=hint_sequence,json=hintSequence,proto3" json:"hint_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PageRequest) Reset() {
@@ -2568,23 +2565,9 @@ func (x *PageRequest) GetServiceId() uint64 {
 	return 0
 }
 
-func (x *PageRequest) GetHintServiceId() uint64 {
-	if x != nil {
-		return x.HintServiceId
-	}
-	return 0
-}
-
 func (x *PageRequest) GetHintSequence() uint64 {
 	if x != nil {
 		return x.HintSequence
-	}
-	return 0
-}
-
-func (x *PageRequest) GetHintCursor() uint64 {
-	if x != nil {
-		return x.HintCursor
 	}
 	return 0
 }
@@ -3730,7 +3713,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x11mean_request_rate\x18\x03 \x01(\x01R\x0fmeanRequestRate\x12\x1d\n" +
 	"\n" +
 	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\x12#\n" +
-	"\rmean_capacity\x18\x05 \x01(\x01R\fmeanCapacity\"\xba\x05\n" +
+	"\rmean_capacity\x18\x05 \x01(\x01R\fmeanCapacity\"\xc6\x05\n" +
 	"\x04Feed\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\x06R\tserviceId\x12\x18\n" +
@@ -3749,18 +3732,14 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\rlast_sequence\x18\v \x01(\x06R\flastSequence\x12,\n" +
 	"\x12last_hint_sequence\x18\f \x01(\x04R\x10lastHintSequence\x12(\n" +
 	"\x10has_all_settings\x18\r \x01(\bR\x0ehasAllSettings\x122\n" +
-	"\asources\x18\x0e \x03(\v2\x18.tidemark.v1.NodeAddressR\asources\x12\x1f\n" +
-	"\vhint_cursor\x18\x0f \x01(\x04R\n" +
-	"hintCursorJ\x04\b\b\x10\tJ\x04\b(\x10)\"\xee\x01\n" +
+	"\asources\x18\x0e \x03(\v2\x18.tidemark.v1.NodeAddressR\asources\x12%\n" +
+	"\x0ehint_sequences\x18\x10 \x03(\x04R\rhintSequencesJ\x04\b\b\x10\tJ\x04\b(\x10)J\x04\b\x0f\x10\x10\"\xb1\x01\n" +
 	"\vPageRequest\x12'\n" +
 	"\x0frecord_sequence\x18\x01 \x01(\x06R\x0erecordSequence\x12)\n" +
 	"\x10setting_sequence\x18\x02 \x01(\x06R\x0fsettingSequence\x12\x1d\n" +
 	"\n" +
-	"service_id\x18\x03 \x01(\x06R\tserviceId\x12&\n" +
-	"\x0fhint_service_id\x18\x04 \x01(\x06R\rhintServiceId\x12#\n" +
-	"\rhint_sequence\x18\x05 \x01(\x04R\fhintSequence\x12\x1f\n" +
-	"\vhint_cursor\x18\x06 \x01(\x04R\n" +
-	"hintCursor\"z\n" +
+	"service_id\x18\x03 \x01(\x06R\tserviceId\x12#\n" +
+	"\rhint_sequence\x18\x05 \x01(\x04R\fhintSequenceJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"z\n" +
 	"\x11SetSettingRequest\x128\n" +
 	"\asetting\x18\x01 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12+\n" +
 	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xd6\a\n" +

@@ -105,6 +105,9 @@ func (service *Service) makeFeed(report *directorypb.Report, pageCost int) (feed
 	hasMoreHints := hintSequence < feed.LastHintSequence
 	if !hasMoreHints || !isReferable {
 		feed.Hints, feed.HintSequence, feed.HasMore = hints, hintSequence, hasMoreHints
+		for _, hint := range hints {
+			feed.HintSequences = append(feed.HintSequences, service.hints.GetSequence(identity.ShardID(hint.ShardId)))
+		}
 	}
 	if isReferable && (records.HasMore || hasMoreHints) {
 		feed.Sources = service.listSources(node)
@@ -129,6 +132,19 @@ func (service *Service) listHints(report *directorypb.Report, afterSequence uint
 		cost = len(hints)*catalog.HintCost + skippedCount/skippedHintsPerCost
 	}
 	return hints, service.hints.GetLastSequence(), cost
+}
+
+// addHint logs hint if its term is new. In a tree it drops the earlier announcement, so that no feed skips the hint: a node relays
+// only the hints of the present service.
+func (service *Service) addHint(hint *directorypb.LeaderHint) {
+	shardID := identity.ShardID(hint.ShardId)
+	if hint.Term <= service.hints.Get(shardID).GetTerm() {
+		return
+	}
+	if version.RouteTree.IsEnabled(service.catalog.GetCluster().GetVersion()) {
+		hint = &directorypb.LeaderHint{ShardId: hint.ShardId, NodeId: hint.NodeId, Term: hint.Term}
+	}
+	service.hints.Put(shardID, service.hints.GetLastSequence()+1, hint)
 }
 
 // needsHint is false if the report's node has hint from an earlier service. A leader gets its own hints as acknowledgements.

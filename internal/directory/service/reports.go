@@ -107,9 +107,7 @@ func (service *Service) handleReport(report *directorypb.Report, respond func(*d
 		})
 	}
 	for _, hint := range report.Hints {
-		if shardID := identity.ShardID(hint.ShardId); hint.Term > service.hints.Get(shardID).GetTerm() {
-			service.hints.Put(shardID, service.hints.GetLastSequence()+1, hint)
-		}
+		service.addHint(hint)
 	}
 	for _, usage := range report.Usages {
 		service.usages[identity.ShardID(usage.ShardId)] = usage

@@ -17,6 +17,8 @@ import (
 const (
 	// statusTimeout is how long a node may take to report its status before it counts as unreachable.
 	statusTimeout = 3 * time.Second
+	// silentNodeTimeout replaces it for a node that has stopped reporting to the directory.
+	silentNodeTimeout = time.Second
 	// callsPerCallback limits the calls that one callback of the loop starts. Each may open a connection.
 	callsPerCallback = 64
 )
@@ -98,12 +100,16 @@ func (server *Server) callNodes(ctx context.Context, requests reportRequests, ha
 					done(replies, nil)
 				}
 			}
+			timeout := statusTimeout
+			if server.Node.Directory.GetNode(node).GetUnreachableTimestamp() != 0 && node != endpoint.GetNodeID() {
+				timeout = silentNodeTimeout
+			}
 			if hasReports {
-				reportMethod.Call(endpoint, node, requests[node], statusTimeout, finishCall)
+				reportMethod.Call(endpoint, node, requests[node], timeout, finishCall)
 				return
 			}
 			request := &pb.GetNodeStatusRequest{IncludeReplicas: true, OmitCounters: requests[node].OmitCounters}
-			nodeStatusMethod.Call(endpoint, node, request, statusTimeout, func(status *pb.NodeStatus, err error) {
+			nodeStatusMethod.Call(endpoint, node, request, timeout, func(status *pb.NodeStatus, err error) {
 				finishCall(&statuspb.Report{Status: status}, err)
 			})
 		}
