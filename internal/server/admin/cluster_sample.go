@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -165,10 +166,47 @@ func (sample *clusterSample) replaceReplicas(requests reportRequests, replies re
 	}
 }
 
-// isUnknownToItsVoters reports whether a quorum of route has answered, and no node has a replica of it.
-func (sample *clusterSample) isUnknownToItsVoters(route *pb.Route) bool {
-	return len(sample.replicas[route.Shard.Id]) == 0 &&
-		route.Shard.HasQuorum(func(id identity.ReplicaID) bool { return sample.isReachable[id.GetNode()] })
+// resolveOutdatedRoutes finds the unavailable segments whose route may be outdated or is missing. Each takes its status from one of earlierSamples
+// in which its keys were available. It returns the others.
+func (sample *clusterSample) resolveOutdatedRoutes(earlierSamples []*clusterSample) (unresolved []routing.Segment) {
+	resolved := map[*pb.ShardDescriptor]*pb.ShardStatus{}
+	for _, routes := range []*routing.Cache{sample.systemRoutes, sample.routes} {
+		for segment := range routes.IterateSegments(keyspan.Span{}) {
+			if segment.Route == nil {
+				unresolved = append(unresolved, segment)
+			}
+			if segment.Route == nil || sample.describeShard(segment.Route).IsAvailable || !sample.mayBeOutdated(segment) {
+				continue
+			}
+			descriptor := segment.Route.Shard
+			index := slices.IndexFunc(earlierSamples, func(earlier *clusterSample) bool {
+				return !earlier.getCache(descriptor).ContainsSegment(segment.Span, func(part routing.Segment) bool {
+					return !earlier.describeShard(part.Route).IsAvailable
+				})
+			})
+			if index < 0 {
+				unresolved = append(unresolved, segment)
+			} else {
+				earlier := earlierSamples[index]
+				resolved[descriptor] = earlier.describeShard(earlier.getCache(descriptor).Find(segment.Span.Start))
+			}
+		}
+	}
+	for _, segment := range unresolved { // One descriptor may have several segments.
+		delete(resolved, segment.Route.GetShard())
+	}
+	maps.Copy(sample.statuses, resolved)
+	return unresolved
+}
+
+// mayBeOutdated reports whether a newer route has a part of the segment's shard, or too many of its voters answer without a replica.
+func (sample *clusterSample) mayBeOutdated(segment routing.Segment) bool {
+	descriptor := segment.Route.Shard
+	hasReport := func(id identity.ReplicaID) bool {
+		return slices.ContainsFunc(sample.replicas[descriptor.Id], func(report replicaReport) bool { return report.node == id.GetNode() })
+	}
+	isReachable := func(id identity.ReplicaID) bool { return sample.isReachable[id.GetNode()] }
+	return !segment.Span.Equal(descriptor.GetKeySpan()) || descriptor.HasQuorum(isReachable) && !descriptor.HasQuorum(hasReport)
 }
 
 // listUnavailableShards returns those of routes whose shards are unavailable.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/recovery"
@@ -14,6 +13,8 @@ import (
 
 // recheckDelays precede the further polls of the shards that seem unavailable. Together they outlast a leadership transfer.
 var recheckDelays = []time.Duration{100 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond}
+
+const maxSampleCount = 5
 
 // statusPoller collects a clusterSample. Nodes answer at different moments, so one poll can miss the leader of a shard that is
 // just splitting or changing its leader. A shard is therefore unavailable only if it is so in every poll of its voters.
@@ -26,26 +27,37 @@ type statusPoller struct {
 	sleep            func(time.Duration)
 }
 
+// pollCluster takes further samples while a shard that seems unavailable may have split, merged or moved during the polls.
+// Only nodes other than its known voters can show that.
 func (poller *statusPoller) pollCluster() (*clusterSample, error) {
-	sample, suspects, err := poller.takeSample()
-	// Such a shard may have merged or moved during the polls, and only other nodes would know.
-	if err == nil && slices.ContainsFunc(suspects, sample.isUnknownToItsVoters) {
-		sample, _, err = poller.takeSample()
+	var earlierSamples []*clusterSample
+	var previous []routing.Segment
+	for knownRoutes := poller.knownRoutes; ; {
+		sample, err := poller.takeSample(knownRoutes.Clone())
+		if err != nil {
+			return nil, err
+		}
+		unresolved := sample.resolveOutdatedRoutes(earlierSamples)
+		isStable := slices.EqualFunc(unresolved, previous, func(left, right routing.Segment) bool {
+			return left.Span.Equal(right.Span) && left.Route.GetShard() == right.Route.GetShard()
+		})
+		if len(unresolved) == 0 || isStable || len(earlierSamples)+1 == maxSampleCount {
+			return sample, nil
+		}
+		earlierSamples, previous, knownRoutes = append(earlierSamples, sample), unresolved, sample.routes
 	}
-	return sample, err
 }
 
-// takeSample also returns the routes of the unavailable shards.
-func (poller *statusPoller) takeSample() (sample *clusterSample, suspects []*pb.Route, err error) {
+func (poller *statusPoller) takeSample(knownRoutes *routing.Cache) (*clusterSample, error) {
 	requests := reportRequests{}
 	for _, member := range poller.members {
 		requests[identity.NodeID(member.Id)] = &statuspb.ReportRequest{OmitCounters: !poller.includesCounters}
 	}
 	replies, err := poller.callNodes(requests)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	sample = newClusterSample(poller.knownRoutes.Clone(), poller.plan)
+	sample := newClusterSample(knownRoutes, poller.plan)
 	for _, member := range poller.members {
 		report := replies[identity.NodeID(member.Id)]
 		if status := report.Status; status.Error != "" {
@@ -54,9 +66,9 @@ func (poller *statusPoller) takeSample() (sample *clusterSample, suspects []*pb.
 		sample.addReport(report)
 	}
 	if err := poller.fetchDescriptors(sample); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	suspects = sample.listUnavailableShards(sample.listRoutes())
+	suspects := sample.listUnavailableShards(sample.listRoutes())
 	for _, delay := range recheckDelays {
 		requests := sample.makeVoterRequests(suspects)
 		if len(requests) == 0 {
@@ -64,12 +76,12 @@ func (poller *statusPoller) takeSample() (sample *clusterSample, suspects []*pb.
 		}
 		poller.sleep(delay)
 		if replies, err = poller.callNodes(requests); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		sample.replaceReplicas(requests, replies)
 		suspects = sample.listUnavailableShards(sample.refreshRoutes(suspects))
 	}
-	return sample, suspects, nil
+	return sample, nil
 }
 
 // fetchDescriptors gets the descriptors that healthy replicas have, and that the sample lacks.

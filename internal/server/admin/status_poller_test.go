@@ -162,6 +162,37 @@ func TestShardThatMergesDuringThePollsIsNoOutage(t *testing.T) {
 	require.EqualValues(t, 1, cluster.ShardCount)
 }
 
+// Before each poll, the last shard splits, and both halves move to other nodes.
+func TestContinuousSplitsAndMovesAreNoOutage(t *testing.T) {
+	const nodeCount = 20
+	for splitCount := range 8 {
+		fleet := newScriptedFleet(nodeCount, 2)
+		fleet.poller.knownRoutes = routing.NewCache()
+		last := fleet.replicas[1][0].Route.Shard
+		addShard := func(descriptor *pb.ShardDescriptor, firstIndex int) {
+			for voter := range 5 {
+				node := fleet.nodes[(firstIndex+voter)%nodeCount]
+				descriptor.Replicas = append(descriptor.Replicas, &pb.ReplicaDescriptor{Id: uint64(identity.MakeReplicaID(1, identity.NodeID(node.NodeId)))})
+				route := &pb.Route{Shard: descriptor, Term: 7, LeaderNodeId: uint32(firstIndex%nodeCount + 1)}
+				node.Replicas = append(node.Replicas, &pb.ReplicaStatus{Route: route, IsLeader: voter == 0, IsVerified: true})
+			}
+		}
+		fleet.onPoll = func(pollIndex int) {
+			if pollIndex > splitCount {
+				return
+			}
+			for _, node := range fleet.nodes {
+				node.Replicas = slices.DeleteFunc(node.Replicas, func(replica *pb.ReplicaStatus) bool { return replica.Route.Shard == last })
+			}
+			key := []byte{byte(pollIndex + 1)}
+			addShard(&pb.ShardDescriptor{Id: last.Id, Generation: last.Generation + 2, Start: last.Start, End: key}, 10*pollIndex+11)
+			last = &pb.ShardDescriptor{Id: last.Id + 1, Generation: last.Generation + 2, Start: key}
+			addShard(last, 10*pollIndex+6)
+		}
+		require.True(t, fleet.getStatus(t, false).IsFullyAvailable(), "%d splits", splitCount)
+	}
+}
+
 func TestShortReportsGiveTheStatusOfFullOnes(t *testing.T) {
 	faults := []func(*pb.ReplicaStatus){
 		func(replica *pb.ReplicaStatus) { replica.IsVerified = false },
