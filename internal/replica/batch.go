@@ -154,7 +154,7 @@ func (proposer *proposer) stampBatch(builder *shard.EntryBuilder, proposals []pr
 func (proposer *proposer) proposeEntry(data []byte) {
 	replica := proposer.replica
 	replica.raft.Propose(data)
-	replica.host.hedger.recordProposal(replica)
+	replica.host.hedger.recordProposal(replica.leadership)
 	for _, follower := range replica.leadership.followers {
 		follower.batch.AddEntry(len(data))
 	}

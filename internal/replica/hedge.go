@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wilvane/tidemark/internal/env"
@@ -18,8 +19,8 @@ type hedger struct {
 	exchangeTimes [flow.ExchangeCount]time.Duration
 	// isHedged says in which exchanges the last check has found a late follower.
 	isHedged [flow.ExchangeCount]bool
-	// committingLeaders had an uncommitted entry at their last proposal or check.
-	committingLeaders replicaQueue
+	// committingLeaders have an uncommitted entry. Each leaves in the cycle of its commit, so that a check visits no cold one in vain.
+	committingLeaders []*leadership
 	// timer, unless it is nil, runs checkLeadersFunc at checkTime.
 	timer            env.Timer
 	checkTime        time.Duration
@@ -27,17 +28,30 @@ type hedger struct {
 }
 
 func newHedger(host *Host) *hedger {
-	created := &hedger{host: host, committingLeaders: replicaQueue{membershipBit: 16, prefetchGroup: PrefetchReplicas}}
+	created := &hedger{host: host}
 	created.checkLeadersFunc = created.checkLeaders
 	return created
 }
 
 // recordProposal follows each entry that leader proposes.
-func (hedger *hedger) recordProposal(leader *Replica) {
-	proposed := flow.TimedEntry{Index: leader.raft.GetLastIndex(), Time: hedger.host.Loop.GetCycleTime()}
-	leader.leadership.commitTimer.RecordProposal(proposed, leader.raft.GetCommitIndex())
-	hedger.committingLeaders.addReplica(leader)
+func (hedger *hedger) recordProposal(leader *leadership) {
+	raft := &leader.replica.raft
+	leader.commitTimer.RecordProposal(flow.TimedEntry{Index: raft.GetLastIndex(), Time: hedger.host.Loop.GetCycleTime()}, raft.GetCommitIndex())
+	if !leader.isCommitting {
+		leader.isCommitting, leader.committingIndex = true, len(hedger.committingLeaders)
+		hedger.committingLeaders = append(hedger.committingLeaders, leader)
+	}
 	hedger.recordRequests(flow.Append)
+}
+
+// removeLeader follows the commit of leader's last entry, and the end of the leadership.
+func (hedger *hedger) removeLeader(leader *leadership) {
+	if leader.isCommitting {
+		lastIndex := len(hedger.committingLeaders) - 1
+		moved := hedger.committingLeaders[lastIndex]
+		hedger.committingLeaders[leader.committingIndex], moved.committingIndex = moved, leader.committingIndex
+		hedger.committingLeaders, leader.isCommitting = slices.Delete(hedger.committingLeaders, lastIndex, lastIndex+1), false
+	}
 }
 
 // recordRequests follows requests of this cycle that may need a hedge.
@@ -69,17 +83,15 @@ func (hedger *hedger) checkLeaders() {
 			hedger.markLateFollowers(leadership, flow.Confirmation, leadership.confirmation.first.round, leadership.confirmation.first.roundStartTime)
 		}
 	}
-	hedger.committingLeaders.drainReplicas(func(replica *Replica) {
-		if replica.leadership == nil {
-			return
+	for _, leadership := range hedger.committingLeaders {
+		if entry, isFound := leadership.commitTimer.FindUncommitted(leadership.replica.raft.GetCommitIndex()); isFound {
+			hedger.markLateFollowers(leadership, flow.Append, entry.Index, entry.Time)
 		}
-		if entry, isFound := replica.leadership.commitTimer.FindUncommitted(replica.raft.GetCommitIndex()); isFound {
-			hedger.committingLeaders.addReplica(replica)
-			hedger.markLateFollowers(replica.leadership, flow.Append, entry.Index, entry.Time)
+	}
+	for _, leadership := range slices.Clone(hedger.committingLeaders) { // A failed read of the log may end a leadership.
+		if leadership.isCommitting {
+			leadership.hedgeAppends()
 		}
-	})
-	for _, replica := range hedger.committingLeaders.replicas {
-		replica.leadership.hedgeAppends()
 	}
 	for _, replica := range waitingLeaders {
 		if leadership := replica.leadership; leadership != nil && leadership.confirmation.hasRound() {

@@ -55,6 +55,9 @@ type leadership struct {
 	// hasLazyFollowers is set while the prompt followers are enough for a majority.
 	hasLazyFollowers bool
 	commitTimer      flow.CommitTimer
+	// The leadership is hedger.committingLeaders[committingIndex] if isCommitting is set.
+	isCommitting    bool
+	committingIndex int
 
 	confirmation     confirmationState
 	nextTransferTime time.Duration
@@ -135,6 +138,7 @@ func (replica *Replica) stopLeading() {
 	}
 	replica.leadership, replica.election.rank = nil, unrankedRank
 	leadership.countVoters(false)
+	replica.host.hedger.removeLeader(leadership)
 	leadership.releaseSuccessor()
 	leadership.balanceSuccessors()
 	replica.rejoin.Step(&rejoin.View{}, rejoin.LeadershipEnded{})
@@ -200,6 +204,9 @@ func (leadership *leadership) advanceLeader() {
 	} else if leadership.proposer.isBatchDue || leadership.proposer.needsTimestamp() {
 		leadership.chooseEagerFollowers()
 		leadership.proposer.proposeBatch()
+	}
+	if replica.raft.GetCommitIndex() == replica.raft.GetLastIndex() {
+		replica.host.hedger.removeLeader(leadership)
 	}
 	if replica.rejoin.advanceRejoin(); replica.leadership != nil {
 		replica.requestTick()
