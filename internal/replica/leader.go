@@ -189,6 +189,7 @@ func (leadership *leadership) recordFollowerResponse(message *Message) {
 	if response.Type == raft.AppendResponse && !response.IsRejected && response.Index > follower.MatchIndex {
 		follower.progressTime = leadership.replica.host.Loop.GetCycleTime()
 		latency := &follower.peer.Latencies[flow.Append]
+		follower.peer.Latencies[flow.Confirmation].IsLate = false // A lost reply is not repeated without further reads.
 		if latency.IsLate = false; follower.sampleIndex != 0 && response.Index >= follower.sampleIndex {
 			leadership.replica.host.hedger.latencies[flow.Append].RecordLatency(latency, follower.progressTime-follower.sampleTime)
 			follower.sampleIndex = 0
