@@ -188,6 +188,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [One node below its disk reserve keeps a purged shard bound on every node](full-disk-keeps-purged-bound.md) | fixed |
 | [A node could not start if its manifest was larger than its free space](full-disk-manifest-restart.md) | fixed |
 | [Point deletes on a full disk make followers exit, and they cannot start again](full-disk-node-exit.md) | fixed |
+| [A full follower with many receipts loses space with each restart](full-follower-cannot-checkpoint-receipts.md) | open |
 | [A nearly full leader keeps its shards and blocks latest scans that another leader could serve](full-leader-blocks-scans.md) | fixed |
 | [A full leader spends the space for its next start, and then cannot start](full-leader-cannot-restart.md) | fixed |
 | [A successor whose repository refuses writes serves only the user admin](full-repository-locks-out-users.md) | fixed |
