@@ -37,7 +37,9 @@ func TestTombstonesOfOneShardBlockOnlyItsOwnLargePurges(t *testing.T) {
 			spans = append(spans, pb.NewSpan(keyspan.FromKey(fmt.Appendf(nil, "%s/%d/%08000d", prefix, index, 0))))
 		}
 		failure := cluster.startRequest(gateway, &pb.Request{Write: &pb.WriteRequest{RangeDeletes: spans, Cutoff: cutoff}})().Error
-		cluster.world.RunFor(time.Second)
+		if failure == nil { // The full shard soon splits, and the leader of its child has another reserve.
+			cluster.world.RunFor(time.Second)
+		}
 		return failure
 	}
 	var failure *pb.Error
