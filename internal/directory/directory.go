@@ -148,7 +148,8 @@ func Open(options Options) (*Directory, error) {
 		NodeID: options.NodeID, SplitBytes: options.Tuning.SplitBytes, DisableBalancing: options.Tuning.DisableBalancing,
 		Clock: options.Loop, Liveness: options.Liveness, Store: options.Store, Random: options.Random, Logger: options.Logger,
 		CallAgent: directory.callAgent, IsDedicatedLeader: directory.isDedicatedLeader, Capacity: options.Tuning.Capacity,
-		GetLayout: func() placement.Layout { return directory.catalog.GetLayout() },
+		GetDiskFault: options.Store.Disk.GetDiskFault,
+		GetLayout:    func() placement.Layout { return directory.catalog.GetLayout() },
 		CallService: func(request *directorypb.ServiceRequest, done func(*directorypb.ServiceResponse)) {
 			directory.callService(request, callTimeout, done)
 		},

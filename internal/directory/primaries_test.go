@@ -7,7 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/store/diskspace"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -72,4 +75,18 @@ func TestNodeLeadsNoShardWhileManyOfItsReplicasAreBehind(t *testing.T) {
 	require.Zero(t, target.countLeaderships())
 	fleet.world.SetFilter(nil)
 	fleet.waitUntil("the node leads its part", 10*time.Second, func() bool { return target.countLeaderships() >= 3 })
+}
+
+func TestPrimaryWithAFullDiskLosesItsRole(t *testing.T) {
+	fleet, requestCounts := newConcentratedFleet(t)
+	primary := fleet.nodes[slices.Index(requestCounts, slices.Max(requestCounts))]
+	// Without its background tasks, the node measures its disk no more.
+	primary.process.SetStalled(env.TaskFlush, true)
+	primary.process.Post(func() {
+		primary.Store.Disk.RecordDiskUsage(diskspace.Measurement{State: replica.DiskState{RefusesPuts: true, RefusesPointDeletes: true, RefusesWrites: true}})
+	})
+	fleet.world.RunFor(15 * time.Second)
+	require.Equal(t, "disk full", primary.Store.Disk.GetDiskFault())
+	require.False(t, primary.Liveness.GetStats().IsPrimary)
+	require.Zero(t, fleet.runPhase("full disk", func() { fleet.world.RunFor(10 * time.Second) }))
 }

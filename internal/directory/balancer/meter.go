@@ -80,16 +80,17 @@ func (meter *Meter) isMeasured(shardID identity.ShardID) bool {
 	return usage != nil && usage.sampleCount > 0 && !usage.isExpected
 }
 
-// countNewRequests returns the leaderships' requests since its last call.
-func (meter *Meter) countNewRequests(getRequestCount func(identity.ShardID) uint64) (newCount uint64) {
+// countNewRequests returns the leaderships' requests since its last call, and their usual rate.
+func (meter *Meter) countNewRequests(getRequestCount func(identity.ShardID) uint64) (newCount uint64, usualRate float64) {
 	for shardID, usage := range meter.shards {
 		count := getRequestCount(shardID)
 		if usage.polledCount != 0 && count > usage.polledCount {
 			newCount += count - usage.polledCount
 		}
-		usage.polledCount = count
+		// The average takes seconds to follow a load that has begun. Whole numbers have the same sum in any order.
+		usage.polledCount, usualRate = count, usualRate+math.Round(max(usage.requestRate, usage.lastSample))
 	}
-	return newCount
+	return newCount, usualRate
 }
 
 // getPeakRate returns the shard's highest recent request rate.

@@ -75,6 +75,7 @@ func (balancer *Balancer) Measure(replicas []store.ReplicaInfo) {
 }
 
 // observeBacklog tells the controller whether the node as a whole is catching up. New leaderships would compete with that work.
+// So is one that cannot log, which would return each leadership at once.
 func (balancer *Balancer) observeBacklog(replicas []store.ReplicaInfo) {
 	var voterCount, behindCount float64
 	for index := range replicas {
@@ -87,16 +88,21 @@ func (balancer *Balancer) observeBacklog(replicas []store.ReplicaInfo) {
 			behindCount++
 		}
 	}
-	balancer.controller.SetCatchingUp(behindCount > max(1, maxBehindShare*voterCount))
+	balancer.controller.SetCatchingUp(behindCount > max(1, maxBehindShare*voterCount) || balancer.options.GetDiskFault() != "")
 }
 
-// measureRateFactor returns a primary's request rate in the last sample, divided by its mean. It is zero on other nodes.
+// measureRateFactor returns a primary's request rate in the last sample, divided by its usual one. It is zero on other nodes,
+// and after a rate so low that the loop was not paced, and so is briefly full at any load.
 func (balancer *Balancer) measureRateFactor(elapsed time.Duration) float64 {
+	const minUsualRate = 1000
 	if balancer.controller.GetPrimary() != balancer.options.NodeID {
 		return 0
 	}
-	requestCount := balancer.meter.countNewRequests(balancer.options.Store.GetWeightedRequestCount)
-	return float64(requestCount) / elapsed.Seconds() / max(balancer.meter.load.RequestRate, balancer.options.BusyRequestRate)
+	requestCount, usualRate := balancer.meter.countNewRequests(balancer.options.Store.GetWeightedRequestCount)
+	if usualRate < minUsualRate {
+		return 0
+	}
+	return float64(requestCount) / elapsed.Seconds() / usualRate
 }
 
 // updateController follows each sample, and starts the transfers for a new primary or a spreading cell at once.

@@ -60,7 +60,9 @@ type Options struct {
 	CallAgent func(node identity.NodeID, request *directorypb.AgentRequest, timeout time.Duration, done func(*directorypb.AgentResponse))
 	// IsDedicatedLeader reports whether the node should lead no data shard.
 	IsDedicatedLeader func() bool
-	GetLayout         func() placement.Layout
+	// GetDiskFault returns why the node cannot log entries, or nothing.
+	GetDiskFault func() string
+	GetLayout    func() placement.Layout
 }
 
 // Stats counts the completed splits and the started leadership transfers.

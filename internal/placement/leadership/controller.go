@@ -43,8 +43,9 @@ const (
 	maxBurstScore, surgeScore, surgeFactor = 3, 1.5, 2
 
 	// A cell gets a primary once it has had room for minHoldTime. After an overload that is overloadHoldTime, which
-	// doubles up to maxHoldTime with each overload that follows within maxHoldTime of a claim.
-	minHoldTime, overloadHoldTime, maxHoldTime = 3 * time.Second, 20 * time.Second, 16 * time.Minute
+	// grows by holdFactor, up to maxHoldTime, with each overload that follows within maxHoldTime of a claim.
+	minHoldTime, overloadHoldTime, maxHoldTime = 3 * time.Second, 4 * time.Second, 16 * time.Minute
+	holdFactor                                 = 5
 	// spreadTime is how long after a resignation the cell's transfers are not paced.
 	spreadTime = 3 * time.Second
 
@@ -277,7 +278,7 @@ func (controller *Controller) observePrimary(view View) (hasChanged bool) {
 		if now > controller.primaryTime+maxHoldTime {
 			controller.overloadHoldTime = 0
 		}
-		controller.overloadHoldTime = min(max(2*controller.overloadHoldTime, overloadHoldTime), maxHoldTime)
+		controller.overloadHoldTime = min(max(holdFactor*controller.overloadHoldTime, overloadHoldTime), maxHoldTime)
 		controller.overloadTime = now
 	}
 	return true
