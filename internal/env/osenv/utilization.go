@@ -10,7 +10,7 @@ const (
 	utilizationHorizon = 40 * time.Millisecond
 	// A loop becomes busy above maxLightUtilization, and stays so until it and its delegated tasks together use under
 	// minBusyDemand of one thread. Delegating adds wake-ups and cache misses, which widens the gap between the two.
-	maxLightUtilization, minBusyDemand = 0.7, 0.65
+	maxLightUtilization, minBusyDemand = 0.75, 0.7
 )
 
 // utilizationMeter decides whether a loop is busy. See journal/threads-follow-load.md.

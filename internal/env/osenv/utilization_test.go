@@ -22,10 +22,10 @@ func runLoad(meter *utilizationMeter, duration time.Duration, loopShare, delegat
 func TestLoopIsBusyFromABurstUntilItsTasksShrinkToo(t *testing.T) {
 	var meter utilizationMeter
 	require.Zero(t, runLoad(&meter, time.Second, 0.5, 0))
-	require.GreaterOrEqual(t, runLoad(&meter, 100*time.Millisecond, 1, 0), 70*time.Millisecond)
+	require.GreaterOrEqual(t, runLoad(&meter, 100*time.Millisecond, 1, 0), 65*time.Millisecond)
 	require.Equal(t, time.Second, runLoad(&meter, time.Second, 0.3, 0.9), "delegating alone must not end the mode")
 	require.Less(t, runLoad(&meter, time.Second, 0.3, 0.3), 200*time.Millisecond)
-	require.Zero(t, runLoad(&meter, time.Second, 0.68, 0))
+	require.Zero(t, runLoad(&meter, time.Second, 0.73, 0))
 }
 
 func TestNeitherTasksNorOneLongCycleMakeALoopBusy(t *testing.T) {
