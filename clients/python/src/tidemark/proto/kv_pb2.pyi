@@ -557,15 +557,19 @@ class NodeAddress(_message.Message):
     def __init__(self, node_id: _Optional[int] = ..., address: _Optional[str] = ...) -> None: ...
 
 class GetRoutesRequest(_message.Message):
-    __slots__ = ("span", "cursor")
+    __slots__ = ("span", "cursor", "max_route_count", "near_key")
     SPAN_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    MAX_ROUTE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    NEAR_KEY_FIELD_NUMBER: _ClassVar[int]
     span: Span
     cursor: bytes
-    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., cursor: _Optional[bytes] = ...) -> None: ...
+    max_route_count: int
+    near_key: bytes
+    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., cursor: _Optional[bytes] = ..., max_route_count: _Optional[int] = ..., near_key: _Optional[bytes] = ...) -> None: ...
 
 class GetRoutesResponse(_message.Message):
-    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp", "is_clock_unchecked", "cursor", "predecessor_cluster_ids", "predecessor_end_timestamps", "api_version", "cluster_version", "is_isolated")
+    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp", "is_clock_unchecked", "cursor", "predecessor_cluster_ids", "predecessor_end_timestamps", "api_version", "cluster_version", "is_isolated", "is_partial")
     ROUTES_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     NODE_ID_FIELD_NUMBER: _ClassVar[int]
@@ -578,6 +582,7 @@ class GetRoutesResponse(_message.Message):
     API_VERSION_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     IS_ISOLATED_FIELD_NUMBER: _ClassVar[int]
+    IS_PARTIAL_FIELD_NUMBER: _ClassVar[int]
     routes: _containers.RepeatedCompositeFieldContainer[Route]
     nodes: _containers.RepeatedCompositeFieldContainer[NodeAddress]
     node_id: int
@@ -590,4 +595,5 @@ class GetRoutesResponse(_message.Message):
     api_version: int
     cluster_version: int
     is_isolated: bool
-    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ..., is_clock_unchecked: bool = ..., cursor: _Optional[bytes] = ..., predecessor_cluster_ids: _Optional[_Iterable[int]] = ..., predecessor_end_timestamps: _Optional[_Iterable[int]] = ..., api_version: _Optional[int] = ..., cluster_version: _Optional[int] = ..., is_isolated: bool = ...) -> None: ...
+    is_partial: bool
+    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ..., is_clock_unchecked: bool = ..., cursor: _Optional[bytes] = ..., predecessor_cluster_ids: _Optional[_Iterable[int]] = ..., predecessor_end_timestamps: _Optional[_Iterable[int]] = ..., api_version: _Optional[int] = ..., cluster_version: _Optional[int] = ..., is_isolated: bool = ..., is_partial: bool = ...) -> None: ...

@@ -502,6 +502,8 @@ export interface NodeAddress {
 export interface GetRoutesRequest {
   span: Span | undefined;
   cursor: Buffer;
+  maxRouteCount: number;
+  nearKey: Buffer;
 }
 
 export interface GetRoutesResponse {
@@ -517,6 +519,7 @@ export interface GetRoutesResponse {
   apiVersion: number;
   clusterVersion: number;
   isIsolated: boolean;
+  isPartial: boolean;
 }
 
 function createBaseSpan(): Span {
@@ -4636,7 +4639,7 @@ export const NodeAddress: MessageFns<NodeAddress> = {
 };
 
 function createBaseGetRoutesRequest(): GetRoutesRequest {
-  return { span: undefined, cursor: Buffer.alloc(0) };
+  return { span: undefined, cursor: Buffer.alloc(0), maxRouteCount: 0, nearKey: Buffer.alloc(0) };
 }
 
 export const GetRoutesRequest: MessageFns<GetRoutesRequest> = {
@@ -4646,6 +4649,12 @@ export const GetRoutesRequest: MessageFns<GetRoutesRequest> = {
     }
     if (message.cursor.length !== 0) {
       writer.uint32(18).bytes(message.cursor);
+    }
+    if (message.maxRouteCount !== 0) {
+      writer.uint32(24).uint32(message.maxRouteCount);
+    }
+    if (message.nearKey.length !== 0) {
+      writer.uint32(34).bytes(message.nearKey);
     }
     return writer;
   },
@@ -4679,6 +4688,22 @@ export const GetRoutesRequest: MessageFns<GetRoutesRequest> = {
             message.cursor = Buffer.from(reader.bytes());
             continue;
           }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.maxRouteCount = reader.uint32();
+            continue;
+          }
+          case 4: {
+            if (tag !== 34) {
+              break;
+            }
+
+            message.nearKey = Buffer.from(reader.bytes());
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -4698,6 +4723,8 @@ export const GetRoutesRequest: MessageFns<GetRoutesRequest> = {
     const message = createBaseGetRoutesRequest();
     message.span = (object.span !== undefined && object.span !== null) ? Span.fromPartial(object.span) : undefined;
     message.cursor = object.cursor ?? Buffer.alloc(0);
+    message.maxRouteCount = object.maxRouteCount ?? 0;
+    message.nearKey = object.nearKey ?? Buffer.alloc(0);
     return message;
   },
 };
@@ -4716,6 +4743,7 @@ function createBaseGetRoutesResponse(): GetRoutesResponse {
     apiVersion: 0,
     clusterVersion: 0,
     isIsolated: false,
+    isPartial: false,
   };
 }
 
@@ -4780,6 +4808,9 @@ export const GetRoutesResponse: MessageFns<GetRoutesResponse> = {
     }
     if (message.isIsolated !== false) {
       writer.uint32(64).bool(message.isIsolated);
+    }
+    if (message.isPartial !== false) {
+      writer.uint32(72).bool(message.isPartial);
     }
     return writer;
   },
@@ -4913,6 +4944,14 @@ export const GetRoutesResponse: MessageFns<GetRoutesResponse> = {
             message.isIsolated = reader.bool();
             continue;
           }
+          case 9: {
+            if (tag !== 72) {
+              break;
+            }
+
+            message.isPartial = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -4944,6 +4983,7 @@ export const GetRoutesResponse: MessageFns<GetRoutesResponse> = {
     message.apiVersion = object.apiVersion ?? 0;
     message.clusterVersion = object.clusterVersion ?? 0;
     message.isIsolated = object.isIsolated ?? false;
+    message.isPartial = object.isPartial ?? false;
     return message;
   },
 };
