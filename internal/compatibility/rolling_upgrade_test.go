@@ -26,12 +26,14 @@ type rollingUpgrade struct {
 	previousBinary string
 	isUpgraded     map[*local.Node]bool
 	stepCount      int
+	// The upgraded nodes have the key of the repository at encryptedURL.
+	keyPath, encryptedURL string
 }
 
 func TestRollingUpgradeFailsNoCall(t *testing.T) {
 	previousBinary := buildPreviousCommand(t, "./cmd/tidemark")
 	scenario := chaos.Scenario{Name: "rolling-upgrade", Run: func(harness *chaos.Harness) {
-		(&rollingUpgrade{Harness: harness, previousBinary: previousBinary, isUpgraded: map[*local.Node]bool{}}).runSteps()
+		(&rollingUpgrade{Harness: harness, previousBinary: previousBinary, isUpgraded: map[*local.Node]bool{}}).runSteps(t.TempDir())
 	}}
 	result, err := chaos.RunScenario(t.Context(), scenario, chaos.Options{Seed: 1, IsShort: true, Directory: t.TempDir(), Progress: t.Output()})
 	require.NoError(t, err)
@@ -39,11 +41,14 @@ func TestRollingUpgradeFailsNoCall(t *testing.T) {
 	t.Log(result.Metrics)
 }
 
-func (upgrade *rollingUpgrade) runSteps() {
+func (upgrade *rollingUpgrade) runSteps(directory string) {
+	upgrade.createEncryptedRepository(directory)
 	config := upgrade.NewClusterConfig()
 	config.Load.CutoffTimeout = pb.MaxCutoffTimeout // No call may fail, on a machine of any speed.
 	config.ConfigureProcess = func(node *local.Node, process *local.Process) {
-		if !upgrade.isUpgraded[node] {
+		if upgrade.isUpgraded[node] {
+			process.Arguments = append(process.Arguments, "--backup-keys="+upgrade.keyPath)
+		} else {
 			process.Arguments[0] = upgrade.previousBinary
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/version"
 )
@@ -54,5 +55,24 @@ func TestManyLogGapsCoverOnlyTheirOwnTimes(t *testing.T) {
 	for index := range hlc.Timestamp(gapCount) {
 		require.True(t, gaps.MayLackPurge("", uint64(start+100*index+1)), "gap %d", index)
 		require.False(t, gaps.MayLackPurge("", uint64(start+100*index+75)), "after gap %d", index)
+	}
+}
+
+// The scheduler also logs UnloggedGaps, but a checkpoint before its entry would lose them.
+func TestVersionEntryLogsTheEarlierGapsAndTheOneThatItEnds(t *testing.T) {
+	start := hlc.MinValidTimestamp.Add(time.Hour)
+	machine := newTestNode(t, 0).machines[firstShardID]
+	machine.state.ClusterVersion, machine.state.HighestTimestamp = uint32(version.LogGaps)-1, start+200
+	machine.state.Rejoins, machine.recoveryTimestamp = Rejoins{{Timestamp: uint64(start + 200)}}, start+200
+	machine.state.UnloggedGaps = machine.state.UnloggedGaps.AddGap(start, start+100, nil)
+	data, _ := machine.state.EncodeVersionEntry(version.BaselineClusterVersion, start+300)
+	_, err := machine.Apply([]raft.Entry{makeEntry(0, data)}, false)
+	require.NoError(t, err)
+
+	checkpoint, err := DecodeMetadata(encodeMetadata(machine.GetState(), &machine.results))
+	require.NoError(t, err)
+	require.EqualValues(t, version.BaselineClusterVersion, checkpoint.ClusterVersion)
+	for offset, isInGap := range map[hlc.Timestamp]bool{50: true, 150: false, 250: true} {
+		require.Equal(t, isInGap, LogGaps(checkpoint.LogGaps).MayLackPurge("", uint64(start+offset)), "offset %d", offset)
 	}
 }

@@ -77,16 +77,24 @@ func TestShardOnDisksFromBeforeTheFinalizationRecordsItsGap(t *testing.T) {
 }
 
 func TestShardOnUnfinalizedDisksContinuesNoLostWritesWithoutTheDirectory(t *testing.T) {
-	t.Parallel()
-	source := startUnfinalizedSource(t)
-	source.returnToUnfinalizedDisks(true)
-	source.putKeys(4)
-	source.runFor(maxBackupLag)
-	target := source.startNextCluster()
-	require.ErrorContains(t, target.tryRestore(new(pb.RestoreClusterRequest)), "--allow-stale")
-	target.completeRestore(&pb.RestoreSource{AllowStale: true}, false)
-	require.True(t, target.hasRow(target.machines[0], 3))
-	require.False(t, target.hasRow(target.machines[0], 4))
+	for name, failsLedger := range map[string]bool{"with the ledger": false, "with an unreadable ledger": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := startUnfinalizedSource(t)
+			source.returnToUnfinalizedDisks(true)
+			if failsLedger {
+				source.failFiles("checkpoints")
+			}
+			source.putKeys(4)
+			source.runFor(maxBackupLag)
+			source.store.InjectError = nil
+			target := source.startNextCluster()
+			require.ErrorContains(t, target.tryRestore(new(pb.RestoreClusterRequest)), "a shard has lost writes")
+			target.completeRestore(&pb.RestoreSource{AllowStale: true}, false)
+			require.True(t, target.hasRow(target.machines[0], 3))
+			require.False(t, target.hasRow(target.machines[0], 4))
+		})
+	}
 }
 
 func TestUnfinalizedClusterContinuesItsChangeFilesWithoutTheDirectory(t *testing.T) {
