@@ -125,6 +125,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [The server process: one port, formation, status](server-process.md)
 - [Version gates and rolling upgrades](version-gates.md)
 - [One baseline, and clusters that raise themselves to it](one-baseline.md)
+- [Trial of the baseline, the routes and the checker's sample](trial-of-upgrades-and-routes.md)
 - [Wake-ups, pacing and processors](event-loop.md)
 - [Pacing within the latency limits](pacing.md)
 - [Threads and ticks that follow the load](threads-follow-load.md)
