@@ -36,13 +36,13 @@ that run, and has no queue. *Starved* is the share of the requests on machines t
 
 | Load, times the normal | 0 | 0.1 | 1 | 1.5 | 2.1 | 3.5 | 5 | 6 | 10 |
 |---|---|---|---|---|---|---|---|---|---|
-| Requests on primaries, 8 shards per node | | 100% | 92% | 9% | 0 | 0 | 0 | 0 | 0 |
-| Transfers/s | 0 | 1.6 | 3.1 | 5.2 | 8.1 | 8.3 | 2.5 | 0.1 | 0 |
-| Starved | | 3.3% | 2.0% | 3.3% | 3.6% | 6.3% | 7.6% | 8.8% | 9.0% |
-| Transfers/s, 75 shards per node | 0 | 1.9 | **18.7** | 16.6 | 18.0 | **36.3** | 18.9 | 2.5 | 0 |
-| Starved | | 6.9% | 2.3% | 4.7% | 4.5% | 6.0% | 7.0% | 8.5% | 8.9% |
+| Requests on primaries, 8 shards per node | | 100% | 95% | 24% | 0 | 0 | 0 | 0 | 0 |
+| Transfers/s | 0 | 1.6 | 2.9 | 5.0 | 8.8 | 8.3 | 2.5 | 0.1 | 0 |
+| Starved | | 3.3% | 1.9% | 3.0% | 3.7% | 6.3% | 7.6% | 8.8% | 9.0% |
+| Transfers/s, 75 shards per node | 0 | 1.9 | **18.6** | 18.8 | 18.5 | **36.3** | 18.9 | 2.5 | 0 |
+| Starved | | 6.9% | 2.0% | 4.1% | 4.6% | 6.0% | 7.0% | 8.5% | 8.9% |
 
-| Variant at the normal load, 8 / 75 shards per node | Transfers/s | Starved |
+| Variant at the normal load with a first hold of 20 s, 8 / 75 shards per node | Transfers/s | Starved |
 |---|---|---|
 | No primaries, and no steal signal | 0.2 / 0.3 | 8.9% / 8.9% |
 | Primaries, without the steal signal | 1.8 / 11.1 | 3.7% / 4.9% |
@@ -109,6 +109,7 @@ A primary's failure hits a seventh of these requests instead of a twenty-first, 
 | A peer that has not stalled itself, and that another node has lost too, gets the base timeout | After three nodes had stalled for 1 s, they detect a fourth's failure within 0.4 s instead of about 3 s (virtual time, 5 and 15 nodes). If every node has stalled, the long timeout remains. |
 | A call's first attempt asks a follower while its leader has been silent for 300 ms | See the paused primary above. |
 | A node accepts no leadership while an eighth of its replicas are behind; a returning node of a cell with a primary gets none at all | `TestNodeLeadsNoShardWhileManyOfItsReplicasAreBehind`, `TestRestartedPrimaryGetsNoLeadershipBack` |
+| A node refuses offers while its current sync is far later than its peers' | A transfer to a disk that had just become slow paused a shard for three of its syncs, and failed `TestDegradedNodesFailNoPurgeOrRead`. |
 | A catch-up gets the loop's time below 80%, between a tenth and a quarter | Not measured alone. |
 | A leader without requests reports a slow loop or disk only after 30 s | `TestIdleLeaderIsDegradedOnlyAfterALongTimeOrARequest`. Not measured on 960 nodes. |
 
@@ -120,6 +121,8 @@ A primary's failure hits a seventh of these requests instead of a twenty-first, 
 - **The leader of a split knows that its children are new.** A pre-split moves them afterwards, so no idle shard reached its primary. Every replica now notes the change of the descriptor.
 - **A surge is twice the mean rate.** When a load begins, the mean lags and the loop is not yet paced, so every cell spread, for longer than a benchmark's warm-up.
   A surge now needs 1,000 requests per second before it, and the first hold is 4 s instead of 20. The runs on machines had the earlier rule.
+- **A shard with under one request per second is idle.** A slow primary kept 214 of 307 such shards, and the write p99 stayed at twice the old release's. A node that should serve nothing now
+  sheds until its own rate is below that.
 - **A receiver must be less busy than the sender.** Noise blocked half of the pairs, and left a node at 1.42 times the mean. They may differ by five points.
 
 ## Interactions

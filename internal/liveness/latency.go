@@ -18,3 +18,9 @@ func (monitor *Monitor) GetLatency(node identity.NodeID) (current, recent time.D
 
 // GetNodeID returns the ID of the own node.
 func (monitor *Monitor) GetNodeID() identity.NodeID { return monitor.options.NodeID }
+
+// HasLateSync reports whether the own node's disk is far slower than its peers' right now. A restriction follows only if that lasts.
+func (monitor *Monitor) HasLateSync() bool {
+	getSyncDelay := monitor.options.GetSyncDelay
+	return getSyncDelay != nil && faultLimit.isExceeded(getSyncDelay(), monitor.findReferenceLatency(signalDisk))
+}

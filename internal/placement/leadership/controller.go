@@ -52,6 +52,8 @@ const (
 	// A node replaces the primary once its advantage in slowness, less slownessMargin, has an integral of transferCost
 	// seconds for each leadership that would move, and for minTransferCount more.
 	slownessMargin, transferCost, minTransferCount = 0.1, 0.1, 10
+	// minChallengedRate is the request rate below which a primary is not replaced for its slowness.
+	minChallengedRate = 10
 	// starvedMargin replaces slownessMargin for a node of a spread cell, which is compared with its fastest cell mate.
 	starvedMargin = 0.15
 	// capacityScore is the slowness that half of the capacity counts as.
@@ -201,7 +203,7 @@ func (controller *Controller) claimCell(view View) {
 
 // challengePrimary reports whether the primary has been slower for long enough to pay for the transfers.
 func (controller *Controller) challengePrimary(own, primary Node, elapsed time.Duration) bool {
-	if !own.canReceive() || primary.RequestRate < idleRequestRate*max(primary.LeaderCount, 1) {
+	if !own.canReceive() || primary.RequestRate < minChallengedRate {
 		controller.regret = 0
 		return false
 	}

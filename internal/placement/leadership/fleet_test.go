@@ -170,3 +170,13 @@ func TestStarvedNodeOfASpreadCellLeadsOnlyWhileItsMatesLackRoom(t *testing.T) {
 	model.measure(2, 2*time.Minute)
 	assert.InEpsilon(t, 2*normalRequestRate, model.getRequestRate(node), 0.2)
 }
+
+func TestSlowPrimaryShedsShardsThatAreOnlyBusyTogether(t *testing.T) {
+	const loadFactor = 0.3 * 75 / normalRequestRate
+	model := newSettledModel(30, 75, nil, loadFactor)
+	primary := model.getPrimary(1)
+	initialRate := model.getRequestRate(primary)
+	primary.IsSlow = true
+	model.measure(loadFactor, 15*time.Second)
+	assert.Less(t, model.getRequestRate(primary), initialRate/30)
+}

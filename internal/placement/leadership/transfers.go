@@ -12,7 +12,7 @@ import (
 // One node offers leaderships, and the other accepts them by the same rules. Each uses its own current load, so stale
 // figures cause no oscillation.
 const (
-	// idleRequestRate is the rate below which a shard is idle.
+	// idleRequestRate is the rate below which a shard or a node is idle.
 	idleRequestRate = 1
 	// Evening out needs a source above highLoad or a target below lowLoad, times the mean.
 	highLoad, lowLoad = 1.06, 0.85
@@ -133,6 +133,9 @@ func (planner *planner) findReason(shard Shard, home placement.Copyset, target N
 		return reasonEven // It is the last choice.
 	}
 	primaryID, isIdle := planner.findPrimary(home).ID, shard.RequestRate < idleRequestRate
+	if source.IsSlow || source.IsStarved || target.ID == primaryID { // The source should serve nothing, and many quiet shards add up.
+		isIdle = source.RequestRate < idleRequestRate
+	}
 	if !target.canReceive() || isIdle && !planner.movesIdleShards && (!shard.IsNew || target.ID != primaryID) {
 		return reasonNone
 	}
