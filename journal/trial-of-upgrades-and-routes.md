@@ -35,7 +35,7 @@ It invents no violation: only the feeding goroutine lowers the limit, and the ba
 
 It can miss more. A stalled checker looks like a busy one, so the sample halves every 5 s of the stall and never grows again. The rows that wait for the dropped tenants are not checked.
 With the checker's process paused for 40 s of a 50 s run at 2,000 rows/s, the run ended with 7 of 2,000 tenants and 6,765 checked reads. Release 0.13.0 kept 1,009 and 26,863.
-Both exit with 0, so read `checked_tenant_count` after a run on a starved machine. Shrinking within a batch only above some backlog might keep both gains; it was not tried.
+Both exit with 0, so read `checked_tenant_count` after a run on a starved machine. One batch now shrinks the sample by at most a factor of eight, and its end by two more. `TestStalledCheckerGetsASmallerSampleAndNoFalseViolation` checks that.
 
 ## The replaced tests
 

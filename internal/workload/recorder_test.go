@@ -33,5 +33,6 @@ func TestStalledCheckerGetsASmallerSampleAndNoFalseViolation(t *testing.T) {
 		require.Empty(t, check.Violations)
 		require.Positive(t, check.ReadCount)
 		require.Less(t, check.WriteCount, database.writeCount/3)
+		require.GreaterOrEqual(t, int(runner.recorder.rankLimit.Load()), config.TenantCount/20)
 	})
 }
