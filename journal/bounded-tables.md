@@ -51,7 +51,8 @@ Before cluster version 7 the limit is infinite, and the same code writes neither
 
 ## Limits
 
-- A table of an earlier release keeps its size until a merge or a rewrite divides it, and that needs its space once: its file is freed only at its end.
+- A table of an earlier release is divided within the budget for rewrites, in 28 hours for 200 GB. At first only merges divided them, and a model tester showed that a full disk
+  then never erased one: a window is not merged. The division needs the table's space once: its file is freed only at its end.
   If that does not fit, an erasure revises it, or else commits only once: steps that free nothing would keep the disk's last space.
 - The versions of one key stay in one table, however many there are.
 - A view or an outgoing snapshot keeps the tables that it began with, and so the space that a merge would free.

@@ -16,8 +16,8 @@ The first two are computed, for 225,000 blocks per GiB.
 | **Packed as in the file, and unpacked into the block cache on use** | 15 | 0.67 |
 
 Arrays would have changed every cursor that compares index keys. Packing changed none: to them it is another compression.
-Its price is the unpacking, 14% of the CPU time of uniformly random pages. The packed index is cached in chunks of 32 KiB, so that one
-request loads the index of 10 MB, and a node with too little memory degrades gradually. Data blocks never evict a chunk.
+Its price is the unpacking, 14% of the CPU time of uniformly random pages. The packed index is cached in chunks of [8 KiB](time-windows.md#large-nodes), so that one
+request loads the index of 2.5 MB, and a node with too little memory degrades gradually. Data blocks never evict a chunk.
 
 ## Filters
 

@@ -44,6 +44,8 @@ type PlanOptions struct {
 	// if that writes at most MaxReclamationBytes.
 	MinReclaimedFraction float64
 	MaxReclamationBytes  int64
+	// DividesTables permits the rewrite of a table only because it exceeds the limit on tables.
+	DividesTables bool
 	// HasSpaceLimit applies MaxReclamationBytes to all plans except erasures.
 	HasSpaceLimit bool
 	// IsDiskFull puts the rewrites of single tables first. Otherwise they come last.
@@ -86,7 +88,10 @@ func (view *View) selectCompaction(options PlanOptions) *Compaction {
 	if compaction := view.selectMerge(options); compaction != nil || options.IsErasureImminent || options.IsDiskFull {
 		return compaction
 	}
-	return view.selectReclamation(options)
+	if compaction := view.selectReclamation(options); compaction != nil {
+		return compaction
+	}
+	return view.selectDivision(options)
 }
 
 // selectErasure returns the work that options.EraseThrough needs. An erasure at options.ReadThreshold follows that at the GC threshold.

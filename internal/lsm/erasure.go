@@ -97,12 +97,17 @@ func (current *version) selectMergedRuns(dirty []liveTable, options PlanOptions)
 	compareSizes := func(left, right []liveTable) int { return cmp.Compare(sumFileBytes(left), sumFileBytes(right)) }
 	var group []liveTable
 	var smallBytes int64
-	treeBytes := sumFileBytes(current.tables)
+	treeBytes, dirtyBytes := sumFileBytes(current.tables), sumFileBytes(dirty)
+	// The windows of a small tree have few rows per channel, so their revisions would write most blocks after much garbage.
+	mergesAll := treeBytes <= smallTreeTableCount*current.engine.options.MaxTableBytes &&
+		float64(dirtyBytes-sumLiveBytes(dirty)) >= maxRevisedGarbageFraction*float64(treeBytes)
 	for _, run := range slices.SortedStableFunc(listRuns(selectWholeRuns(current.tables, dirty)), compareSizes) {
 		runBytes := sumFileBytes(run)
 		smallBytes += runBytes
 		isSmall := smallBytes <= treeBytes/mergedShareDivisor || runBytes < current.engine.options.MinRevisedBytes
-		if isSmall || 2*rewrittenBytes[run[0].runID] > runBytes && !current.isWindow(run) {
+		// Merging the rest of a mostly expired run costs less than reading its witnesses.
+		isExpired := sumLiveBytes(run) < min(runBytes/2, treeBytes/expiredShareDivisor)
+		if mergesAll || isSmall || isExpired || 2*rewrittenBytes[run[0].runID] > runBytes && !current.isWindow(run) {
 			group = append(group, run...)
 		}
 	}

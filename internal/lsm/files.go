@@ -24,6 +24,8 @@ type tableFile struct {
 	// unmovedSpans are the garbageFilter's, until the file is installed.
 	unmovedSpans []keyspan.Span
 
+	// isBounded is set if this process has written the file after EnableBoundedTables.
+	isBounded bool
 	readCosts readCosts
 
 	// fileSet.mutex guards these fields.

@@ -1,6 +1,9 @@
 package lsm
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/table"
@@ -67,6 +70,28 @@ func (merger *merger) openNextTable(run *runCursor) bool {
 		return true
 	}
 	return false
+}
+
+// skipUnusedWitness reports whether the first entry is a witness's, and below the next key of every other table. It then shadows
+// nothing, hidden or not, and the witness skips towards that key.
+func (merger *merger) skipUnusedWitness() bool {
+	first := &merger.sources[0]
+	if !first.run.isWitness {
+		return false
+	}
+	index := slices.IndexFunc(merger.sources, func(source mergeSource) bool { return !source.run.isWitness })
+	if index < 0 {
+		merger.sources = merger.sources[:1]
+		first.run.unread = nil
+		first.run.cursor.SkipBelow(first.run.file.Span.End)
+		return true
+	}
+	key := merger.sources[index].entry.Key
+	if bytes.Equal(first.entry.Key, key) {
+		return false
+	}
+	first.run.cursor.SkipBelow(key)
+	return true
 }
 
 // clipSpan returns the part of span in which the cursor's table may be read.

@@ -14,7 +14,7 @@ const (
 	// These are how much a merge may rewrite for each disk request, and for each search of a run, that it would have saved.
 	mergedBytesPerRequest, mergedBytesPerSearch = 28 << 10, 64
 	// A run joins only newer ones with 1/maxRunSizeRatio of its size: the next flush may undo what scans gain.
-	maxRunSizeRatio = 4
+	maxRunSizeRatio = 3
 )
 
 // readCosts counts what scans have spent on a table besides newer runs.

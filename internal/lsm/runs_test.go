@@ -72,8 +72,23 @@ func TestEarlierClusterVersionGetsNoFieldOfBoundedTables(t *testing.T) {
 		require.False(t, reference.ContinuesRun || reference.Start != nil)
 	}
 	model.engine.EnableBoundedTables()
-	model.compactTables()
+	require.Nil(t, model.PlanCompaction(PlanOptions{}))
+	require.Nil(t, model.PlanCompaction(PlanOptions{DividesTables: true, HasSpaceLimit: true, MaxReclamationBytes: testTableBytes}))
+	model.runCompactions(PlanOptions{DividesTables: true})
 	model.requireBoundedFiles()
+	model.checkFiles()
+}
+
+func TestTableWithTheVersionsOfOneKeyIsNotDividedAgain(t *testing.T) {
+	model := newBoundedModel(t)
+	for range 1000 {
+		model.rows[100] = model.putRow(model.rows[100].Key)
+	}
+	model.publishCheckpoint(0)
+	model.compactTables()
+	model.restartEngine()
+	require.True(t, slices.ContainsFunc(model.peekView().tables, func(live liveTable) bool { return live.file.FileBytes > 4*testTableBytes }))
+	require.Nil(t, model.PlanCompaction(PlanOptions{DividesTables: true}))
 	model.checkFiles()
 }
 

@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"errors"
+	"math"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -139,6 +140,7 @@ func (builder *tableBuilder) finishTable(isFull bool) (err error) {
 	if builder.file.Table, err = builder.writer.Finish(); err != nil {
 		return err
 	}
+	builder.file.isBounded = builder.revised == nil && builder.maxBytes != math.MaxInt64
 	if builder.runID == 0 {
 		builder.runID = builder.engine.lastRunID.Add(1)
 	}

@@ -24,7 +24,7 @@ const (
 	// packedOriginFlag is added to the last of those if one more follows: the highest timestamp less the highest origin.
 	packedOriginFlag = MaxKeyBytes + 1
 	// indexChunkBytes is the unit in which the packed index is read and cached.
-	indexChunkBytes = 32 << 10
+	indexChunkBytes = 8 << 10
 )
 
 var errInvalidPackedIndex = errors.New("invalid packed index record")

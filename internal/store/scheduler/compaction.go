@@ -124,6 +124,9 @@ func (scheduler *Scheduler) ComputeCompactionRate(backlogByteCount int64) float6
 // getDueBytes returns the input of plan that is due within maxCompactionDelay. An erasure that is on schedule has a
 // third of a unit of slack, which is 50 minutes by default.
 func (scheduler *Scheduler) getDueBytes(plan *lsm.Compaction) int64 {
+	if plan.HasNoDeadline {
+		return 0
+	}
 	if !plan.IsErasure || scheduler.compactions.isUrgent.Load() {
 		return plan.InputBytes
 	}

@@ -95,6 +95,7 @@ func (scheduler *Scheduler) getSpaceOptions() lsm.PlanOptions {
 		ToleratesGarbage: !state.isSpaceNeeded, IsDiskFull: scheduler.Disk.IsFull(), MinReclaimedFraction: cheapGarbageFraction,
 		MaxReclamationBytes: max(scheduler.Disk.GetCompactionSpace()-state.runningBytes, 0), HasSpaceLimit: true, FanIn: scheduler.MergeFanIn,
 	}
+	options.DividesTables = state.reclamationDebtBytes < maxReclamationDebtBytes/2 // The other half is for freeing space.
 	if options.IsDiskFull {
 		options.MinReclaimedFraction = fullDiskGarbageFraction
 	} else if usage := scheduler.Disk.GetUsage(); state.reclamationDebtBytes < maxReclamationDebtBytes &&
