@@ -203,25 +203,70 @@ func TestErasureRemovesTheMergedPartOfATable(t *testing.T) {
 	model.finishErasure()
 }
 
-// A late write puts a version into a newer run than the point delete that shadows it.
-func TestErasureKeepsAPointDeleteUntilANewerRunHasLostItsRow(t *testing.T) {
-	for mutationCount, hasFailed := 0, true; hasFailed; mutationCount++ {
-		shard := newFixture(t)
-		shard.putKeys(10, "a")
-		shard.Delete([]byte("m"), 30, tombstone.RequestID{})
-		shard.publishCheckpoint(0)
-		shard.putKeys(20, "m", "z")
-		shard.publishCheckpoint(0)
-		shard.publishCheckpoint(40)
-		plan := shard.PlanCompaction(PlanOptions{EraseThrough: 40, HasSpaceLimit: true})
-		shard.fs.FailAfter(mutationCount)
-		err := plan.Run()
-		hasFailed = shard.fs.HasFailed()
-		require.True(t, hasFailed || err == nil && shard.GetErasedThrough() == 40, "error %v", err)
+// The merge has dropped the point delete of "b", whose row is still in the file of the smaller run.
+func TestNoReadSeesTheMergedPartOfATable(t *testing.T) {
+	shard := newFixtureWithOptions(t, Options{MaxTableBytes: testTableBytes})
+	shard.putKeys(10, "b")
+	for timestamp := range hlc.Timestamp(2 * maxSteppedVersionCount) { // A scan seeks past these.
+		shard.putKeys(40+timestamp, "z")
+	}
+	shard.publishCheckpoint(0)
+	shard.Delete([]byte("b"), 20, tombstone.RequestID{})
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, testTableBytes/2)
+	for _, key := range []string{"c0", "c1", "c2"} {
+		_, _ = random.Read(value)
+		shard.Put([]byte(key), value, 20, tombstone.RequestID{})
+	}
+	shard.publishCheckpoint(0)
+	shard.publishCheckpoint(30)
+	shard.interruptMerge(1)
+	for range 2 {
+		require.True(t, shard.isInTables("b@10"))
+		view := shard.peekView()
+		_, _, isFound, err := view.Get([]byte("b"), 1000)
+		require.NoError(t, err)
+		require.False(t, isFound)
+		for _, isReverse := range []bool{false, true} {
+			rows, err := scanRows(view, keyspan.Span{}, 1000, isReverse, 0)
+			require.NoError(t, err)
+			require.Len(t, rows, 4)
+		}
+		states, err := view.LookUpKeys([][]byte{[]byte("b"), []byte("z")}, 0, 1000)
+		require.NoError(t, err)
+		require.Equal(t, []KeyState{{}, {RowOrigin: 39 + 2*maxSteppedVersionCount}}, states)
+		estimate := view.NewSizeEstimate(SizeQuery{Spans: []keyspan.Span{makeSpan("b", "c")}, Cutoff: 1000, LimitBytes: 1 << 20})
+		_, err = estimate.ReadPage()
+		require.NoError(t, err)
+		require.Zero(t, estimate.GetByteCount())
 		shard.restartEngine()
-		shard.requireValues(40, "a@10", "z@20")
-		if shard.GetErasedThrough() == 40 {
-			require.Equal(t, []string{"a@10", "z@20"}, shard.listStoredValues(40))
+	}
+}
+
+// A late write puts a version into a newer run than the point delete that shadows it. A loaded version above that
+// point delete must not move below it.
+func TestErasureKeepsAPointDeleteUntilANewerRunHasLostItsRow(t *testing.T) {
+	for _, expected := range [][]string{{"a@10", "z@20"}, {"a@10", "m@25", "z@20"}} {
+		for mutationCount, hasFailed := 0, true; hasFailed; mutationCount++ {
+			shard := newFixture(t)
+			shard.putKeys(10, "a")
+			shard.Delete([]byte("m"), 30, tombstone.RequestID{})
+			shard.publishCheckpoint(0)
+			shard.putKeys(20, "m", "z")
+			if shard.publishCheckpoint(0); len(expected) == 3 {
+				shard.loadKeys(25, 35, "m")
+				shard.publishCheckpoint(0)
+			}
+			shard.publishCheckpoint(40)
+			plan := shard.PlanCompaction(PlanOptions{EraseThrough: 40, HasSpaceLimit: true})
+			shard.fs.FailAfter(mutationCount)
+			err := plan.Run()
+			hasFailed = shard.fs.HasFailed()
+			require.True(t, hasFailed || err == nil && shard.GetErasedThrough() == 40, "error %v", err)
+			shard.restartEngine()
+			shard.requireValues(40, expected...)
+			if shard.GetErasedThrough() == 40 {
+				require.Equal(t, expected, shard.listStoredValues(40))
+			}
 		}
 	}
 }
