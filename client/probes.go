@@ -86,6 +86,7 @@ func (monitor *monitor) finishProbe(sent *call, response *pb.Response) {
 	if route != nil {
 		monitor.client.updateRoutes(sent.binding, []*pb.Route{route})
 	}
+	sent.probe.IsLeaderBusy = response.GetGetRoute().GetIsLeaderBusy()
 	monitor.mutex.Lock()
 	monitor.probeResults = append(monitor.probeResults, probeResult{sent.probe, route, response != nil, monitor.client.getTime()})
 	monitor.mutex.Unlock()

@@ -2498,7 +2498,9 @@ func (x *GetRouteRequest) GetKey() []byte {
 type GetRouteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The route according to the node's own replica, if it has one. It is unset if the node knows none.
-	Route         *Route `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	Route *Route `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	// That route's leader reports a nearly saturated loop, so it answers late on every path.
+	IsLeaderBusy  bool `protobuf:"varint,2,opt,name=is_leader_busy,json=isLeaderBusy,proto3" json:"is_leader_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2538,6 +2540,13 @@ func (x *GetRouteResponse) GetRoute() *Route {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *GetRouteResponse) GetIsLeaderBusy() bool {
+	if x != nil {
+		return x.IsLeaderBusy
+	}
+	return false
 }
 
 type RequestBatch struct {
@@ -3541,9 +3550,10 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\tget_usage\x18\n" +
 	" \x01(\v2\x1d.tidemark.v1.GetUsageResponseR\bgetUsage\"#\n" +
 	"\x0fGetRouteRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"<\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"b\n" +
 	"\x10GetRouteResponse\x12(\n" +
-	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\"@\n" +
+	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12$\n" +
+	"\x0eis_leader_busy\x18\x02 \x01(\bR\fisLeaderBusy\"@\n" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.tidemark.v1.RequestR\brequests\"\x84\x01\n" +
 	"\rResponseBatch\x123\n" +

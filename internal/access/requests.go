@@ -114,7 +114,7 @@ func (gate *Gate) clipResponse(user string, request *pb.Request, response *pb.Re
 		response.Error.Routes = gate.ClipRoutes(user, response.Error.Routes)
 	}
 	if route := response.GetRoute.GetRoute(); route != nil {
-		response = &pb.Response{GetRoute: &pb.GetRouteResponse{}}
+		response = &pb.Response{GetRoute: &pb.GetRouteResponse{IsLeaderBusy: response.GetRoute.IsLeaderBusy}}
 		for _, part := range gate.ClipRoutes(user, []*pb.Route{route}) {
 			if part.Shard.GetKeySpan().ContainsKey(request.GetRoute.Key) {
 				response.GetRoute.Route = part

@@ -124,7 +124,8 @@ func New(options Options) *Coordinator {
 	floorMethod.Handle(options.Endpoint, coordinator.handleFloorRequest)
 	coordinator.startVoterPolls()
 	probeMethod.Handle(options.Endpoint, func(_ identity.NodeID, probe *coordinatorpb.Probe, respond func(*coordinatorpb.Probe)) {
-		respond(&coordinatorpb.Probe{Route: coordinator.FindRoute(probe.Key, probe.IsSystem)})
+		answer := coordinator.AnswerProbe(probe.Key, probe.IsSystem)
+		respond(&coordinatorpb.Probe{Route: answer.Route, IsLeaderBusy: answer.IsLeaderBusy})
 	})
 	options.Store.Subscribe(store.Observer{
 		OnLeaderState:        coordinator.observeLeaderState,

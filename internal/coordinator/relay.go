@@ -18,10 +18,21 @@ import (
 // GetRouter returns the router that all of the node's calls to shard leaders share.
 func (coordinator *Coordinator) GetRouter() *routing.Router { return coordinator.router }
 
-// FindRoute answers a probe. It prefers the local replica's route, because the cache keeps a leader that the replica has lost.
+// busyUtilization is the utilization of a loop from which its queue can outlast routing.StallTimeout.
+const busyUtilization = 0.8
+
+// FindRoute prefers the local replica's route, because the cache keeps a leader that the replica has lost.
 func (coordinator *Coordinator) FindRoute(key []byte, isSystem bool) *pb.Route {
 	shardID := coordinator.options.Store.FindShardIn(isSystem, key)
 	return cmp.Or(coordinator.options.Store.GetRoute(shardID), coordinator.getRoutes(isSystem).Find(key))
+}
+
+// AnswerProbe returns the result of FindRoute, and what the heartbeats say of its leader.
+func (coordinator *Coordinator) AnswerProbe(key []byte, isSystem bool) *pb.GetRouteResponse {
+	route := coordinator.FindRoute(key, isSystem)
+	leader := identity.NodeID(route.GetLeaderNodeId())
+	isBusy := coordinator.options.Liveness.GetLoad(leader).Utilization >= busyUtilization
+	return &pb.GetRouteResponse{Route: route, IsLeaderBusy: isBusy}
 }
 
 func (coordinator *Coordinator) sendProbe(probe *routing.Probe, done func(route *pb.Route, isAnswered bool)) {
@@ -29,6 +40,7 @@ func (coordinator *Coordinator) sendProbe(probe *routing.Probe, done func(route 
 	request := &coordinatorpb.Probe{Key: probe.Segment.Span.Start, IsSystem: isSystem}
 	probeMethod.Call(coordinator.options.Endpoint, probe.Node, request, routing.MaxBackoff, func(response *coordinatorpb.Probe, err error) {
 		coordinator.getRoutes(isSystem).Update(response.GetRoute())
+		probe.IsLeaderBusy = response.GetIsLeaderBusy()
 		done(response.GetRoute(), err == nil)
 	})
 }

@@ -233,7 +233,7 @@ func (node *Node) serveAdmitted(request *pb.Request, respond store.Responder) {
 func (node *Node) serveRequest(request *pb.Request, respond store.Responder) {
 	switch {
 	case request.GetRoute != nil:
-		respond(&pb.Response{GetRoute: &pb.GetRouteResponse{Route: node.Coordinator.FindRoute(request.GetRoute.Key, false)}})
+		respond(&pb.Response{GetRoute: node.Coordinator.AnswerProbe(request.GetRoute.Key, false)})
 	case request.Direct:
 		node.Access.ServeDirect(request, respond)
 	default:

@@ -22,16 +22,20 @@ const (
 	StallTimeout = 150 * time.Millisecond
 	// SweepInterval is how often a caller reports its stalled attempts.
 	SweepInterval = 20 * time.Millisecond
+	// busyLeaderDelay is how much later a busy leader may answer. Forwarding would only add to its queue and to a follower's.
+	busyLeaderDelay = time.Second
 	// suspicionLifetime is how long a backoff or a bypass outlasts its cause.
 	suspicionLifetime = 2 * time.Second
 )
 
 // Probe is a request to Node for the route of Segment's first key.
 type Probe struct {
-	Node     identity.NodeID
-	Segment  Segment
-	suspect  *suspect
-	sendTime time.Duration
+	Node    identity.NodeID
+	Segment Segment
+	// IsLeaderBusy is part of the answer. The caller sets it before FinishProbe.
+	IsLeaderBusy bool
+	suspect      *suspect
+	sendTime     time.Duration
 }
 
 // suspect is the state of a node on which attempts have stalled.
@@ -157,8 +161,11 @@ func (state *suspect) comparePaths(probe *Probe, now time.Duration) bool {
 	if state.ping != nil && probe.sendTime-state.ping.sendTime > pingLatency {
 		pingLatency, measurementTime = probe.sendTime-state.ping.sendTime, now
 	}
-	// A forwarded call takes two round trips.
-	if pingLatency < StallTimeout+2*(now-probe.sendTime) {
+	maxLatency := StallTimeout + 2*(now-probe.sendTime) // A forwarded call takes two round trips.
+	if probe.IsLeaderBusy {
+		maxLatency += busyLeaderDelay
+	}
+	if pingLatency < maxLatency {
 		if state.ping == nil {
 			state.recordRecovery(now)
 		}

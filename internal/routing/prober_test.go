@@ -21,6 +21,7 @@ type probedCluster struct {
 	term                       uint64
 	latencies                  map[identity.NodeID]time.Duration
 	probeCount, withdrawnCount int
+	isLeaderBusy               bool
 }
 
 const probedShardCount, attemptsPerShard = 50, 10
@@ -37,6 +38,7 @@ func startProbedCluster(latencies map[identity.NodeID]time.Duration) *probedClus
 					route = &pb.Route{Shard: route.Shard, LeaderNodeId: cluster.leader, Term: cluster.term}
 					cluster.routes[route.Shard.Id] = route
 				}
+				probe.IsLeaderBusy = cluster.isLeaderBusy
 				done(route, true)
 			})
 		},
@@ -60,6 +62,14 @@ func TestBusyLeaderGetsNoDuplicatesAndFewProbes(t *testing.T) {
 		cluster.world.RunFor(10 * time.Second)
 		require.Zero(t, cluster.withdrawnCount, latency)
 		require.Less(t, cluster.probeCount, 120, latency)
+	}
+}
+
+func TestBusyLeaderIsBypassedOnlyIfItsQueueCannotExplainTheDelay(t *testing.T) {
+	for latency, expected := range map[time.Duration]bool{400 * time.Millisecond: false, time.Hour: true} {
+		cluster := startProbedCluster(map[identity.NodeID]time.Duration{1: latency})
+		cluster.isLeaderBusy = true
+		require.Equal(t, expected, cluster.world.RunUntil(func() bool { return cluster.IsBypassed(1) }, AttemptTimeout), latency)
 	}
 }
 

@@ -72,6 +72,7 @@ func (client *client) sendProbe(probe *routing.Probe, done func(route *pb.Route,
 	}
 	client.sendAttempt(target, &pb.Request{GetRoute: &pb.GetRouteRequest{Key: probe.Segment.Span.Start}}, func(response *pb.Response) {
 		client.routes.Update(response.GetRoute.GetRoute())
+		probe.IsLeaderBusy = response.GetRoute.GetIsLeaderBusy()
 		done(response.GetRoute.GetRoute(), response.Error == nil)
 	})
 }

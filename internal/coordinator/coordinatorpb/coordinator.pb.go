@@ -1731,10 +1731,12 @@ func (x *FloorResponse) GetIsConfirmed() bool {
 
 // Probe asks for the route of one key, and returns it.
 type Probe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	IsSystem      bool                   `protobuf:"varint,2,opt,name=is_system,json=isSystem,proto3" json:"is_system,omitempty"`
-	Route         *tidemarkpb.Route      `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Key      []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	IsSystem bool                   `protobuf:"varint,2,opt,name=is_system,json=isSystem,proto3" json:"is_system,omitempty"`
+	Route    *tidemarkpb.Route      `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
+	// As in GetRouteResponse.
+	IsLeaderBusy  bool `protobuf:"varint,60,opt,name=is_leader_busy,json=isLeaderBusy,proto3" json:"is_leader_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1788,6 +1790,13 @@ func (x *Probe) GetRoute() *tidemarkpb.Route {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *Probe) GetIsLeaderBusy() bool {
+	if x != nil {
+		return x.IsLeaderBusy
+	}
+	return false
 }
 
 var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileDescriptor
@@ -1952,11 +1961,12 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"is_durable\x18\x03 \x01(\bR\tisDurable\x12\x1f\n" +
 	"\vread_bounds\x18\x04 \x03(\x06R\n" +
 	"readBounds\x12!\n" +
-	"\fis_confirmed\x18\x05 \x01(\bR\visConfirmed\"`\n" +
+	"\fis_confirmed\x18\x05 \x01(\bR\visConfirmed\"\x86\x01\n" +
 	"\x05Probe\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\tis_system\x18\x02 \x01(\bR\bisSystem\x12(\n" +
-	"\x05route\x18\x03 \x01(\v2\x12.tidemark.v1.RouteR\x05routeB@Z>github.com/wilvane/tidemark/internal/coordinator/coordinatorpbb\x06proto3"
+	"\x05route\x18\x03 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12$\n" +
+	"\x0eis_leader_busy\x18< \x01(\bR\fisLeaderBusyB@Z>github.com/wilvane/tidemark/internal/coordinator/coordinatorpbb\x06proto3"
 
 var (
 	file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescOnce sync.Once
