@@ -14,7 +14,7 @@ import (
 //
 //	a follower names another leader                          the attempt moves there
 //	a follower names the same leader, and answers quickly,
-//	while the leader's own answers are slow or missing       only this path is faulty: calls go through a follower
+//	while the leader's own answers are slow or missing       only this path is faulty, unless the leader is busy: calls go through a follower
 //	otherwise                                                the attempt waits, and the probes back off
 
 const (

@@ -18,7 +18,7 @@ const (
 	FileSnapshots Gate = 7
 	// RouteTree makes nodes relay the directory's records to each other.
 	RouteTree Gate = 7
-	// AggregatedStatus computes the cluster's status from the nodes' aggregated reports.
+	// AggregatedStatus lets a node report its healthy replicas in a short form.
 	AggregatedStatus Gate = 7
 	// RequestDeadlines makes a forwarded request carry its remaining time.
 	RequestDeadlines Gate = 7

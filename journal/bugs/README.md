@@ -673,6 +673,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A restore with `--allow-stale` kept the bounds of its stale spans after their keys were erased](stale-restore-keeps-purged-key.md) | fixed |
 | [`--allow-stale` divided the batches of healthy shards](stale-restore-splits-batches.md) | fixed |
 | [A node that cannot reach the directory enforces old roles without a time limit](stale-roles-without-directory.md) | fixed |
+| [Calls fail for 30 s after a large pre-split](stale-route-after-pre-split.md) | fixed |
 | [A restore did not print the partial batches of its stale spans](stale-span-hides-partial-batch.md) | fixed |
 | [A stale restore applied the purges of the policy that it undid](stale-undo-of-policy-loses-rows.md) | fixed |
 | [Stalled catch-ups overfill the feeds' memory, and delay a live feed](stalled-catch-ups-delay-live-feed.md) | fixed |
@@ -685,6 +686,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [`status` says `AVAILABLE` while a restore keeps every shard closed](status-available-while-closed.md) | fixed |
 | [Status left the directory out of its verdict](status-ignores-directory.md) | fixed |
 | [`status --check` passes while a shard of receipts has no quorum](status-ignores-system-shard.md) | fixed |
+| [`status` reports an outage while leaderships or splits keep moving](status-unavailable-during-transfers.md) | fixed |
 | [One cut link makes `status` report a shard that serves as unavailable](status-unavailable-for-cut-link.md) | fixed |
 | [A founder that was restarted just after it became ready needed `recover`](stop-after-ready.md) | fixed |
 | [A stop of all nodes for longer than `--history` left a gap in the backups](stop-leaves-backup-gap.md) | fixed |

@@ -453,10 +453,12 @@ class GetRouteRequest(_message.Message):
     def __init__(self, key: _Optional[bytes] = ...) -> None: ...
 
 class GetRouteResponse(_message.Message):
-    __slots__ = ("route",)
+    __slots__ = ("route", "is_leader_busy")
     ROUTE_FIELD_NUMBER: _ClassVar[int]
+    IS_LEADER_BUSY_FIELD_NUMBER: _ClassVar[int]
     route: Route
-    def __init__(self, route: _Optional[_Union[Route, _Mapping]] = ...) -> None: ...
+    is_leader_busy: bool
+    def __init__(self, route: _Optional[_Union[Route, _Mapping]] = ..., is_leader_busy: bool = ...) -> None: ...
 
 class RequestBatch(_message.Message):
     __slots__ = ("requests",)

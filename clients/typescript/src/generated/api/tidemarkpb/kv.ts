@@ -440,6 +440,7 @@ export interface GetRouteRequest {
 
 export interface GetRouteResponse {
   route: Route | undefined;
+  isLeaderBusy: boolean;
 }
 
 export interface RequestBatch {
@@ -3766,13 +3767,16 @@ export const GetRouteRequest: MessageFns<GetRouteRequest> = {
 };
 
 function createBaseGetRouteResponse(): GetRouteResponse {
-  return { route: undefined };
+  return { route: undefined, isLeaderBusy: false };
 }
 
 export const GetRouteResponse: MessageFns<GetRouteResponse> = {
   encode(message: GetRouteResponse, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
     if (message.route !== undefined) {
       Route.encode(message.route, writer.uint32(10).fork()).join();
+    }
+    if (message.isLeaderBusy !== false) {
+      writer.uint32(16).bool(message.isLeaderBusy);
     }
     return writer;
   },
@@ -3798,6 +3802,14 @@ export const GetRouteResponse: MessageFns<GetRouteResponse> = {
             message.route = Route.decode(reader, reader.uint32());
             continue;
           }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.isLeaderBusy = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -3816,6 +3828,7 @@ export const GetRouteResponse: MessageFns<GetRouteResponse> = {
   fromPartial(object: DeepPartial<GetRouteResponse>): GetRouteResponse {
     const message = createBaseGetRouteResponse();
     message.route = (object.route !== undefined && object.route !== null) ? Route.fromPartial(object.route) : undefined;
+    message.isLeaderBusy = object.isLeaderBusy ?? false;
     return message;
   },
 };
