@@ -2,8 +2,10 @@ package catalog
 
 import (
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 )
@@ -22,4 +24,17 @@ func TestChangeLogListsLatestValuesInOrder(t *testing.T) {
 			require.LessOrEqual(check, log.changes.Len(), len(latest))
 		}
 	})
+}
+
+func TestSnapshotIsIndependentOfLaterChanges(t *testing.T) {
+	const keyCount = 500
+	var log ChangeLog[uint64, uint64]
+	var readers sync.WaitGroup
+	for sequence := range uint64(4 * keyCount) {
+		if log.Put(sequence%keyCount, sequence, sequence); sequence%100 == 0 {
+			expected, snapshot := slices.Collect(log.ListFrom(0)), log.TakeSnapshot()
+			readers.Go(func() { assert.Equal(t, expected, slices.Collect(snapshot.ListFrom(0))) })
+		}
+	}
+	readers.Wait()
 }
