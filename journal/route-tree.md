@@ -20,7 +20,7 @@ Every node still keeps every record. [Partial catalogs](#the-next-step-partial-c
 |---|---|---|---|
 | B-trees | `BenchmarkCache`: 100,000 routes in random order | 19.9 s | 0.22 s |
 | | One lookup among 64; 10,000; 100,000 routes | 33; 231; 527 ns | **51; 277; 716 ns** |
-| Index of own shards | Thread time of a scrape's scans, 100,000 shards | 50 ms for a node in every shard, as each paid | 6 µs for a node in none |
+| Index of own shards | A scrape's scans among 100,000 shards | 0.2 s in the profile of that run | 0.5 µs per own shard, and 6 µs without one |
 | Lookups | `TestForwardedWriteDoesNotWaitForTheFeed` | The write fails | Under 1 s, with one lookup per 8 or more shards |
 | Tree | Virtual time until 960 nodes have 12,500 routes; 120 nodes have 100,000 | 59.7 s; 59.1 s | 2.1 s; 5.8 s |
 | | Bytes per route from the busiest node, in those runs | 117,471; 14,459 | 985; 970 |
@@ -31,7 +31,7 @@ The tree's runs are `TestBurstCostsNoNodeMoreInALargerCluster` with `-burst-vers
 busy machine against five nodes, whose pre-split into 9,000 shards was interrupted after 100 s. "Before" is the same client with its limit lifted.
 
 With 100,000 records and no garbage collection, the longest callback took 3 ms of thread time on idle nodes, the directory's leader included. A new service
-takes 20 ms once, to sort its records, and 9 ms for another step.
+takes 20 ms once, to sort its records, and 9 ms for another step. Nothing measured it on real processes.
 
 ## The tree
 
@@ -83,7 +83,7 @@ One generator of the first run gave no report. The second binary also had the [f
 ## 512 nodes with 100,000 shards
 
 The question for separate machines was whether real processes meet the targets, because virtual time charges no CPU time. 32 shared four-core machines ran 16 nodes each,
-without TLS, once before and once after the first two corrections below. The load was 50,000 rows/s from ten new clients, for 15 s.
+without TLS, once before and once after the first two corrections below. The second binary also had the rule for busy leaders. The load was 50,000 rows/s from ten new clients, for 15 s.
 
 | | Target | First run | Second run |
 |---|---|---|---|
@@ -102,15 +102,15 @@ without TLS, once before and once after the first two corrections below. The loa
 - **A node relayed hints only once it had all of them,** so that a new service could go on skipping known hints. After the restart, children gave up on their parents after
   1 s and moved to the root, where they stayed ahead. Hints were still arriving after a minute. They now carry their sequences, like records, and a parent that is catching up says so.
   The price: each new service sends every node every hint once.
-- **A random node for each call without a route** connects all pairs of nodes. With one forwarder per client and four lookups at a time, forwarded requests fell from 61,000 to 4,900.
+- **A random node for each call without a route** connects all pairs of nodes. With one forwarder per client, four lookups at a time and the rule for busy leaders, forwarded requests fell from 61,000 to 4,900.
 - **Rechecking only a suspect's voters** misses a shard that has split or moved meanwhile. A model tester saw UNAVAILABLE in 10 of 930 calls during pre-splits. With further samples it was 0 of 905.
 - The first invariant compared copies even after a majority had returned to old disks. The directory then loses records that some copies have.
 
 ## What stands in the way
 
-- The second pre-split was slow while one machine lost 64% of its time to its host, and the median node received every hint three times, so the service restarted twice.
+- The second pre-split was slow while one machine lost 64% of its time to its host, and the median node received every hint three times, which suggests two new services.
   The last 200 keys took long. Which of these was the cause is not known.
-- `status` spends about 0.7 s of CPU time on 500,000 replicas, in one goroutine. A node that is silent costs 3 s, or 1 s once the directory has recorded that; the latter is newer than the zone's run.
+- `status` spends 0.5 s on 500,000 replicas in one goroutine (`BenchmarkStatus`). A node that is silent costs 3 s, or 1 s once the directory has recorded that; the latter is newer than the zone's run.
   During the restart one call took 16 s.
 - The five machines of the 2,000 clients were saturated: 10 ms of CPU time per client or more, for six gRPC connections and a page of routes. One client alone took 38 to 117 ms, and 500 took 0.5 to 1.1 s.
 - These still visit every shard in one callback: a backup's coverage, a whole-cluster feed's or purge's list of shards, a decommission's checks, `recover`, the poll for a future timestamp,
@@ -129,7 +129,7 @@ without TLS, once before and once after the first two corrections below. The loa
 | Roles, holds, purge limits | `TestSettingDoesNotWaitForRoutes`, `TestLimitedRequestRevealsNoHiddenBound`. A shard checks the roles' version as before. |
 | Cross-shard writes, purges, cutoffs, seals, feeds | They continue from the span that each shard confirms, so a route only selects the first node. |
 | Loads, undo, counts | A client looks up missing routes before it divides the work: `TestCountWaitsForTheRoutesOfItsShards`. A load shares that function, and has no test of its own. |
-| Backups, restores | Their settings may be ahead of the other records. The scripted tests run without a deep tree. |
+| Backups, restores | Their settings may be ahead of the other records. The scripted tests have no deep tree. With one forced, 71 of 72 on backups, erasure, holds and roles passed; in one seed of the other, the value was gone before the test could watch its erasure. |
 | Recovery | The successor's nodes replace their copies, and the handshake keeps the predecessor's pages out. |
 | Full disks | Pages come from memory. |
 | Mixed releases | `TestEarlierClusterVersionHasNoTree`, `TestRollingUpgrade`. Short reports need version 7. A node of 0.13.0 refuses a lookup, and ignores a client's limit. |
