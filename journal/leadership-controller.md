@@ -123,6 +123,7 @@ A primary's failure hits a seventh of these requests instead of a twenty-first, 
   A surge now needs 1,000 requests per second before it, and the first hold is 4 s instead of 20. The runs on machines had the earlier rule.
 - **A shard with under one request per second is idle.** A slow primary kept 214 of 307 such shards, and the write p99 stayed at twice the old release's. A node that should serve nothing now
   sheds until its own rate is below that.
+- **The loop is a node's limit.** Under large scans a one-core primary used its whole core with a loop 9 to 24% busy, and never spread. Cores and read workers count now.
 - **A receiver must be less busy than the sender.** Noise blocked half of the pairs, and left a node at 1.42 times the mean. They may differ by five points.
 
 ## Interactions
@@ -142,5 +143,6 @@ The controller only starts ordinary leadership transfers, so it decides no answe
 ## What remains
 
 - Placement evens out the requests of a node's replicas, not those of a cell. The busiest cell has 1.2 to 1.5 times the mean in the placement model, and spreads first.
+- A primary caches the pages of three nodes' shards, and reads them from one disk, while its cell mates' caches are cold. No run had tables beyond memory.
 - A failed primary's shards go to both cell mates, and half of them move again 3 s later.
 - A candidate's disk and network count only through the limits for slow nodes.

@@ -23,7 +23,7 @@ type Load struct {
 
 // LeaderReport is the state of a node's leadership controller.
 type LeaderReport struct {
-	// Utilization is the recent share of the time that the node's loop was busy. It is negative if the node's release does not report it.
+	// Utilization is the recent share of the time that the node's loop or its workers were busy. It is negative if the node's release does not report it.
 	Utilization float64
 	// Slowness is about the share of the time that the node loses to its host.
 	Slowness float64
@@ -39,6 +39,8 @@ type Sample struct {
 	Duration time.Duration
 	// Utilization is the share of Duration that the loop was busy, and StolenShare the recent result of Options.GetStolenShare.
 	Utilization, StolenShare float64
+	// WorkerUtilization is the process's share of its capacity in cores, or the result of Options.GetReadUtilization if that is higher.
+	WorkerUtilization float64
 	// LoopDelay is the part of the tick's delay that the node's own work does not explain.
 	LoopDelay time.Duration
 }
@@ -61,7 +63,7 @@ func (monitor *Monitor) GetLoad(node identity.NodeID) Load {
 	return load
 }
 
-// GetUtilization returns the recent share of the time that the own node's loop was busy.
+// GetUtilization returns that field of the own node's LeaderReport.
 func (monitor *Monitor) GetUtilization() float64 { return monitor.health.report.load.Utilization }
 
 // ListPeers returns the watched nodes in ID order.
@@ -93,6 +95,12 @@ func (monitor *Monitor) takeSample(stall time.Duration) Sample {
 	sample.LoopDelay = time.Duration(float64(stall) * (1 - workShare))
 	if min(monitor.GetUtilization(), health.report.usedCores) >= busyUtilization {
 		health.busyEndTime = monitor.getUptime() + estimatorWindow
+	}
+	if capacity := health.report.load.Capacity; capacity > 0 {
+		sample.WorkerUtilization = min(1, usedCores/capacity)
+	}
+	if options.GetReadUtilization != nil {
+		sample.WorkerUtilization = max(sample.WorkerUtilization, options.GetReadUtilization())
 	}
 	if options.GetStolenShare != nil {
 		sample.StolenShare = options.GetStolenShare()

@@ -54,6 +54,8 @@ type Options struct {
 	GetBusyTime func() time.Duration
 	// GetStolenShare returns the recent share of the machine's time that its host has taken. It may be nil.
 	GetStolenShare func() float64
+	// GetReadUtilization returns the share of the read workers that compute or wait for the disk. It may be nil.
+	GetReadUtilization func() float64
 	// HasReplicas tells a node that is alone in its shards from one that has no shard yet. It may be nil.
 	HasReplicas func() bool
 	// Logger may be nil.

@@ -75,8 +75,8 @@ type Config struct {
 	Random    *rand.Rand
 	Logger    *slog.Logger
 	// These are described in liveness.Options.
-	GetCPUTime, GetBusyTime func() time.Duration
-	GetStolenShare          func() float64
+	GetCPUTime, GetBusyTime            func() time.Duration
+	GetStolenShare, GetReadUtilization func() float64
 	// OnFailure runs on the loop after an error that the node must not survive, such as a failed fsync.
 	OnFailure func(error)
 }
@@ -116,7 +116,8 @@ func Start(config Config) (*Node, error) {
 		NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Clock: config.Clock, Logger: config.Logger,
 		GetSyncDelay: func() time.Duration { return node.Store.Disk.GetSyncDelay() },
 		GetCPUTime:   config.GetCPUTime, GetBusyTime: config.GetBusyTime, GetStolenShare: config.GetStolenShare,
-		HasReplicas: func() bool { return node.Store.HasReplicas() },
+		GetReadUtilization: config.GetReadUtilization,
+		HasReplicas:        func() bool { return node.Store.HasReplicas() },
 
 		ReplicationFactor: config.Identity.ReplicationFactor,
 	})

@@ -16,7 +16,7 @@ import (
 	"github.com/wilvane/tidemark/internal/placement"
 )
 
-// These are utilizations of a node's loop, in ascending order. The gaps between them are the controller's hysteresis.
+// These are utilizations of a node, in ascending order. The gaps between them are the controller's hysteresis.
 const (
 	// roomUtilization bounds the predicted utilization of a new primary, and of a node that takes a leadership from a less busy one.
 	roomUtilization = 0.6
@@ -150,7 +150,8 @@ func (controller *Controller) AddSample(sample liveness.Sample, rateFactor float
 		return -math.Expm1(-sample.Duration.Seconds() / timeConstant.Seconds())
 	}
 	// A stall is one sample, however long, so that it does not look like a lasting load.
-	report.Utilization += (sample.Utilization - report.Utilization) * liveness.HeartbeatInterval.Seconds() / utilizationTime.Seconds()
+	// Workers count only in this average, because garbage collection and compaction fill them briefly at any load.
+	report.Utilization += (max(sample.Utilization, sample.WorkerUtilization) - report.Utilization) * liveness.HeartbeatInterval.Seconds() / utilizationTime.Seconds()
 	slowness := sample.StolenShare + min(1, sample.LoopDelay.Seconds()/slowLoopDelay.Seconds())
 	report.Slowness += (slowness - report.Slowness) * getWeight(slownessTime)
 	switch {

@@ -180,3 +180,13 @@ func TestSlowPrimaryShedsShardsThatAreOnlyBusyTogether(t *testing.T) {
 	model.measure(loadFactor, 15*time.Second)
 	assert.Less(t, model.getRequestRate(primary), initialRate/30)
 }
+
+func TestPrimaryWithFullWorkersSpreadsItsCellForLongerAndLonger(t *testing.T) {
+	model := newSettledModel(30, 8, nil, 0.3)
+	for _, node := range model.nodes {
+		node.workerCost = 1.1
+	}
+	model.measure(0.3, 4*time.Second)
+	assert.Less(t, model.getHighestShare(), 0.5)
+	assert.Less(t, model.measure(0.3, 10*time.Minute).concentratedShare, 0.05)
+}

@@ -46,7 +46,9 @@ type modelNode struct {
 	// stolenShares has one value per stealInterval.
 	stolenShares                     []float64
 	stolenShare, utilization, intake float64
-	remainingPromptTicks             int
+	// workerCost is the share of the workers that normalRequestRate takes.
+	workerCost           float64
+	remainingPromptTicks int
 }
 
 type model struct {
@@ -180,7 +182,7 @@ func (model *model) runTick() {
 		work := leaderWork*math.Pow(rate/normalRequestRate, workExponent) + followerWork*math.Pow(model.loadFactor, workExponent)
 		node.utilization = work / (1 - node.stolenShare)
 		node.controller.AddSample(liveness.Sample{
-			Duration: tickInterval, StolenShare: node.stolenShare,
+			Duration: tickInterval, StolenShare: node.stolenShare, WorkerUtilization: min(1, node.workerCost*rate/normalRequestRate),
 			Utilization: min(1, node.utilization*(1+utilizationNoise*model.random.NormFloat64())),
 		}, rate/max(node.RequestRate, 300))
 		model.updateController(node)
