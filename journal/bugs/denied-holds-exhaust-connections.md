@@ -8,8 +8,8 @@ State: fixed
 
 **Cause:** A denial that no narrower span cures was bisected down to each key, and each attempt keeps a connection until the command ends.
 
-**Fix:** [The limit on the bisection](bisection-exhausts-quota.md) leaves at most 31 attempts for one hull.
+**Fix:** The bisection ends at the first span that is denied, and [all attempts share a connection](separate-spans-get-no-hold.md).
 
-**Test:** `TestUndoOfManyKeysWhoseHoldsAreTooOldMarksNothing` in `internal/cli`, which the tester saw fail before the fix.
+**Test:** `TestUndoOfManyKeysWhoseHoldsAreTooOldMarksNothing` in `internal/cli`, whose predecessor the tester saw fail before the first fix. It passes without the shared connection too.
 
-**Cost:** That of the limit.
+**Cost:** None.
