@@ -27,7 +27,7 @@ Three faults of the [leader shares](leader-share.md) showed on 120 machines and 
 | Idle shards go to the primary only in the minute after a split or move | A pre-split then pays for its transfers before the load arrives, and a restart or a noisy host pays nothing. |
 | A cell is spread while one of its nodes is replaced | Leaders send the snapshots. In the placement model a repair took 12 to 15 rounds before, 28 to 30 with primaries, and 16 with this rule. |
 
-A setting that names the leading zones needs one more term in `Node.getScore`, and the same test in `canReceive`'s callers for spread cells.
+A setting that names the leading zones needs one more term in `Node.getScore`, and can treat the other zones' nodes of a spread cell as starved.
 
 ## Model
 
@@ -65,6 +65,20 @@ Five nodes on a quiet 32-core machine, alternating with the shares on the same c
 | `bursts` | 24.3-26.8; 23.0-23.9 / 11.7-12.7 | 23.1-26.2; 23.4-24.1 / 11.9-12.7 |
 | `callers`, thousand rows/s | 9.2-14.9 | 13.0-15.2 |
 
+## One machine
+
+`fleet-rate` with 75 shards per node, against the same commit without primaries. The runs measured 9 to 12 s.
+
+| Nodes and their memory | Without primaries | With |
+|---|---|---|
+| 20 with 256 MiB, alternating on a quiet machine: rows/s per core; write / read p99 | 11,170 and 11,354; 23-25 / 12-13. A third run was starved by its host. | 11,588, **10,592 and 9,906**; **27-31 / 15-21** |
+| 9 with 256 MiB, simultaneous on a busy machine | 10,524 | 11,610 |
+| 9 with 2 GiB, likewise, without a flush | 13,867 | 16,257 |
+
+**On small nodes with many shards, primaries gain little and cost p99.** The 20 nodes flushed 200 shards a second, which no leader choice saves, and the busiest primary's loop was 58% busy.
+The two low runs had 163 and 378 transfers while they measured, probably from cells that had spread at the start of the load. A profile showed no new cost but the handoffs of a loop
+that is briefly over 70%. The thresholds stayed, because primaries that were as busy gained 24% on separate machines.
+
 ## Separate machines
 
 The questions were how busy a primary is under real steal, whether steal depends on the role, how fast a cell spreads, and what a paused primary costs.
@@ -92,7 +106,8 @@ Scaled to 120 nodes, 2.8 and 3.8 transfers per second are 16 and 22, which **mis
 | With pacing, hedging and the rule for surges, without primaries | 275 | 1,318 | 12 |
 | **With primaries**; with 8 shards | **121**; 140 | 634; 477 | 62; 13 |
 
-Nearly every cell was spread in the first sample after the burst began, at most 2 s later. A fivefold burst was not run on machines.
+The cells were spread, though not yet evenly, in the first sample of the burst, at most 2 s after its start. Only the model and `TestFullLoopsSpreadTheCellsWithinASecond` show one second.
+A fivefold burst was not run on machines.
 
 | A leader is paused for 7 s | Worst second's read p99 | In the rest of the outage | Longest write |
 |---|---|---|---|
@@ -123,7 +138,8 @@ A primary's failure hits a seventh of these requests instead of a twenty-first, 
   A surge now needs 1,000 requests per second before it, and the first hold is 4 s instead of 20. The runs on machines had the earlier rule.
 - **A shard with under one request per second is idle.** A slow primary kept 214 of 307 such shards, and the write p99 stayed at twice the old release's. A node that should serve nothing now
   sheds until its own rate is below that.
-- **The loop is a node's limit.** Under large scans a one-core primary used its whole core with a loop 9 to 24% busy, and never spread. Cores and read workers count now.
+- **The loop is a node's limit.** Under large scans a one-core primary used its whole core with a loop 9 to 24% busy, and never spread. Cores and read workers count now,
+  and that cell spread within 10 s. The cores are those at the node's start.
 - **A receiver must be less busy than the sender.** Noise blocked half of the pairs, and left a node at 1.42 times the mean. They may differ by five points.
 
 ## Interactions
@@ -145,4 +161,5 @@ The controller only starts ordinary leadership transfers, so it decides no answe
 - Placement evens out the requests of a node's replicas, not those of a cell. The busiest cell has 1.2 to 1.5 times the mean in the placement model, and spreads first.
 - A primary caches the pages of three nodes' shards, and reads them from one disk, while its cell mates' caches are cold. No run had tables beyond memory.
 - A failed primary's shards go to both cell mates, and half of them move again 3 s later.
+- Of the designs for a lost zone, a longer timeout for a leader that the quorum needs is not built, and no zone was lost on machines.
 - A candidate's disk and network count only through the limits for slow nodes.
