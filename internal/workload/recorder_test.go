@@ -3,6 +3,7 @@ package workload
 import (
 	"encoding/gob"
 	"io"
+	"math"
 	"testing"
 	"time"
 
@@ -33,6 +34,6 @@ func TestStalledCheckerGetsASmallerSampleAndNoFalseViolation(t *testing.T) {
 		require.Empty(t, check.Violations)
 		require.Positive(t, check.ReadCount)
 		require.Less(t, check.WriteCount, database.writeCount/3)
-		require.GreaterOrEqual(t, int(runner.recorder.rankLimit.Load()), config.TenantCount/20)
+		require.GreaterOrEqual(t, runner.recorder.rankLimit.Load(), uint32(math.MaxUint32/20))
 	})
 }
