@@ -8,7 +8,7 @@ Disks were tmpfs volumes of 200 MiB to 4 GiB, which give tables of 256 KiB to ab
 | Tried | Result |
 |---|---|
 | 12 runs of 2 to 5 minutes against a model of every version: overwrites, point deletes, purges with old cutoffs, loads, splits, merges, moves and damaged files. About 200 kills or full disks came between two steps of a merge. | No wrong answer in over 85 million rows. The files had no value of an erased purge. |
-| Four of those began with 0.13.0 and were finalized. In two, nodes first went back and forth between the releases. | The same |
+| Five of those began with 0.13.0 and were finalized. In at least two, nodes first went back and forth between the releases. | The same |
 | Three runs of small purges in 100,000 or 400,000 rows, with a search for their keys and values | None remained. |
 | Three disks filled to `DISK_FULL` in random key order, and then the oldest 8 to 30% expired, 11 times | Each was erased within its 33 s, and writes resumed. Release 0.13.0 had not erased it after 73 s. |
 | The same after 0.13.0 has filled the disks: a table of 60 MiB, and 15 MiB free | Not erased, in both runs. That is [a known bug](bugs/large-shard-blocks-erasure.md), but needs no split. |
