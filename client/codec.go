@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/bufferpool"
 )
 
 // repeatedFieldTag precedes each element of RequestBatch.requests and ScanResponse.rows.
@@ -85,6 +87,21 @@ func appendAttempt(buffer []byte, clientID uint64, attempt *attempt) []byte {
 	buffer = buffer[:len(buffer)+size]
 	_, _ = envelope.MarshalToSizedBufferVT(buffer) // It fills the end of buffer and cannot fail.
 	return buffer
+}
+
+// decompressRows sets page.EncodedRows, within a buffer that the caller returns to bufferpool.Shared.
+func decompressRows(page *pb.ScanPage) (*[]byte, error) {
+	length, err := s2.DecodedLen(page.CompressedRows)
+	if err == nil && length > pb.MaxPageBytes {
+		err = fmt.Errorf("the rows have %d bytes, expected at most %d", length, pb.MaxPageBytes)
+	}
+	if err == nil {
+		buffer := bufferpool.Shared.Get(length)
+		if page.EncodedRows, err = s2.Decode(*buffer, page.CompressedRows); err == nil {
+			return buffer, nil
+		}
+	}
+	return nil, newError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "decompress a scan page: %v", err)
 }
 
 // decodePage appends the rows to rows, and allocates nothing per row. They alias encoded.EncodedRows.

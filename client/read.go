@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/bufferpool"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
 )
@@ -112,6 +113,8 @@ func (client *Client) continuePage(ctx context.Context, span Span, options ScanO
 		Reverse:       options.Reverse,
 		KeysOnly:      options.KeysOnly,
 		Strict:        options.Strict,
+
+		AcceptsCompression: true,
 	}
 	call, err := client.newCall(ctx, &pb.Request{Scan: &scan}, keyspan.Span{Start: span.Start, End: span.End})
 	if err != nil {
@@ -124,6 +127,14 @@ func (client *Client) continuePage(ctx context.Context, span Span, options ScanO
 			return
 		}
 		received := response.Scan
+		if len(received.CompressedRows) > 0 {
+			buffer, err := decompressRows(received)
+			if err != nil {
+				done(Page{}, err)
+				return
+			}
+			defer bufferpool.Shared.Put(buffer)
+		}
 		if len(earlierRows) > 0 {
 			received.EncodedRows = append(earlierRows, received.EncodedRows...)
 		}

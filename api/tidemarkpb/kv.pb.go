@@ -1873,9 +1873,11 @@ type ScanRequest struct {
 	CountOnly bool `protobuf:"varint,8,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
 	// Makes a latest read return the rows of one instant during the call, even across shards. It fails with CONFLICT
 	// while its keys lie on several shards and keep changing. It has no effect with a read_timestamp.
-	Strict        bool `protobuf:"varint,10,opt,name=strict,proto3" json:"strict,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Strict bool `protobuf:"varint,10,opt,name=strict,proto3" json:"strict,omitempty"`
+	// Lets the answer to a direct Request have ScanPage.compressed_rows. Other calls ignore it.
+	AcceptsCompression bool `protobuf:"varint,40,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -1971,6 +1973,13 @@ func (x *ScanRequest) GetStrict() bool {
 	return false
 }
 
+func (x *ScanRequest) GetAcceptsCompression() bool {
+	if x != nil {
+		return x.AcceptsCompression
+	}
+	return false
+}
+
 type ScanResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rows          []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
@@ -2049,8 +2058,10 @@ type ScanPage struct {
 	ReadTimestamp uint64 `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	RemainingSpan *Span  `protobuf:"bytes,3,opt,name=remaining_span,json=remainingSpan,proto3" json:"remaining_span,omitempty"`
 	RowCount      uint32 `protobuf:"varint,4,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Replaces encoded_rows unless it is empty. It is their Snappy block, without framing, and decodes to at most 1 MiB.
+	CompressedRows []byte `protobuf:"bytes,40,opt,name=compressed_rows,json=compressedRows,proto3" json:"compressed_rows,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ScanPage) Reset() {
@@ -2109,6 +2120,13 @@ func (x *ScanPage) GetRowCount() uint32 {
 		return x.RowCount
 	}
 	return 0
+}
+
+func (x *ScanPage) GetCompressedRows() []byte {
+	if x != nil {
+		return x.CompressedRows
+	}
+	return nil
 }
 
 type GetTimestampRequest struct {
@@ -3496,7 +3514,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x10GetUsageResponse\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\x04R\browCount\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x02 \x01(\x04R\tbyteCount\"\xac\x02\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\"\xdd\x02\n" +
 	"\vScanRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12&\n" +
@@ -3508,17 +3526,19 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\n" +
 	"count_only\x18\b \x01(\bR\tcountOnly\x12\x16\n" +
 	"\x06strict\x18\n" +
-	" \x01(\bR\x06strict\"\xb2\x01\n" +
+	" \x01(\bR\x06strict\x12/\n" +
+	"\x13accepts_compression\x18( \x01(\bR\x12acceptsCompression\"\xb2\x01\n" +
 	"\fScanResponse\x12$\n" +
 	"\x04rows\x18\x01 \x03(\v2\x10.tidemark.v1.RowR\x04rows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x128\n" +
 	"\x0eremaining_span\x18\x03 \x01(\v2\x11.tidemark.v1.SpanR\rremainingSpan\x12\x1b\n" +
-	"\trow_count\x18\x04 \x01(\rR\browCount\"\xab\x01\n" +
+	"\trow_count\x18\x04 \x01(\rR\browCount\"\xd4\x01\n" +
 	"\bScanPage\x12!\n" +
 	"\fencoded_rows\x18\x01 \x01(\fR\vencodedRows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x128\n" +
 	"\x0eremaining_span\x18\x03 \x01(\v2\x11.tidemark.v1.SpanR\rremainingSpan\x12\x1b\n" +
-	"\trow_count\x18\x04 \x01(\rR\browCount\"\xb1\x01\n" +
+	"\trow_count\x18\x04 \x01(\rR\browCount\x12'\n" +
+	"\x0fcompressed_rows\x18( \x01(\fR\x0ecompressedRows\"\xb1\x01\n" +
 	"\x13GetTimestampRequest\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12<\n" +
 	"\x1acutoff_timeout_nanoseconds\x18\x02 \x01(\x04R\x18cutoffTimeoutNanoseconds\x123\n" +

@@ -139,7 +139,7 @@ func (cache *PageCache) unlockPage(page *cachedPage) {
 		cache.countMissLocked()
 	}
 	if !page.isEvicted {
-		size := int64(pageOverheadBytes + len(page.key) + cap(page.data) + 4*cap(page.bounds))
+		size := int64(pageOverheadBytes + len(page.key) + cap(page.data) + 4*cap(page.bounds) + page.compressed.getMemoryBytes())
 		cache.stats.Bytes, page.chargedBytes = cache.stats.Bytes+size-page.chargedBytes, size
 	}
 	for cache.stats.Bytes > cache.limitBytes {

@@ -46,7 +46,7 @@ func RecycleResponse(response *pb.Response) {
 		span.Start, span.End, page.RemainingSpan = nil, nil, nil
 		unusedSpans.Put(span)
 	}
-	*response = pb.Response{Scan: page}
+	*response, page.CompressedRows = pb.Response{Scan: page}, page.CompressedRows[:0]
 	if rows := page.EncodedRows; len(rows) < cap(rows) && cap(rows) <= maxSmallPageBytes {
 		bufferedResponses.Put(response)
 	} else {

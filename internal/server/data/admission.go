@@ -33,6 +33,9 @@ func (server *Server) admitRequest(caller guard.Caller, request *pb.Request, res
 	}
 	request.DiscardUnknownFields()
 	request.Principal = caller.Name
+	if request.Scan != nil && !request.Direct { // The coordinator needs the rows.
+		request.Scan.AcceptsCompression = false
+	}
 	write := request.Write
 	guard.BindRequestID(write.GetId(), caller.Name)
 	if write.IsPurge() {

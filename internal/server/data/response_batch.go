@@ -19,10 +19,12 @@ const (
 	tagResponseTag = 1<<3 | byte(protowire.VarintType)
 	tagGet         = 4<<3 | byte(protowire.BytesType)
 	tagScan        = 5<<3 | byte(protowire.BytesType)
-	tagEncodedRows = 1<<3 | byte(protowire.BytesType)
 	tagRow         = 1<<3 | byte(protowire.BytesType)
 	tagValue       = 2<<3 | byte(protowire.BytesType)
 )
+
+// Field numbers of ScanPage.
+const encodedRowsField, compressedRowsField protowire.Number = 1, 40
 
 // responseBatch is a ResponseBatch that is being encoded. It refers to pages and large values,
 // which are most of its bytes. It modifies no response, because several requests may share one.
@@ -79,14 +81,18 @@ func (batch *responseBatch) addResponse(tag uint64, response *pb.Response, isExc
 		return binary.AppendUvarint(append(beginField(fields, tagResponses, 1+protowire.SizeVarint(tag)+bodyBytes, 0), tagResponseTag), tag)
 	}
 	var referenced reference
-	if page, row := response.Scan, response.Get.GetRow(); len(page.GetEncodedRows()) >= guard.MinReferencedBytes {
+	if page, row := response.Scan, response.Get.GetRow(); len(page.GetEncodedRows()) >= guard.MinReferencedBytes || len(page.GetCompressedRows()) > 0 {
+		rows, rowsField := page.EncodedRows, encodedRowsField
+		if len(page.CompressedRows) > 0 { // Within the node, such a page has both forms.
+			rows, rowsField = page.CompressedRows, compressedRowsField
+		}
 		prefix := pb.ScanPage{ReadTimestamp: page.ReadTimestamp, RemainingSpan: page.RemainingSpan, RowCount: page.RowCount}
 		prefixBytes := prefix.SizeVT()
-		pageBytes := prefixBytes + getFieldBytes(len(page.EncodedRows))
+		pageBytes := prefixBytes + protowire.SizeTag(rowsField) + protowire.SizeBytes(len(rows))
 		fields = beginField(beginResponse(getFieldBytes(pageBytes)), tagScan, pageBytes, prefixBytes)
 		_, _ = prefix.MarshalToSizedBufferVT(fields)
-		fields = beginField(fields, tagEncodedRows, len(page.EncodedRows), 0)
-		if referenced.data = page.EncodedRows; isExclusive {
+		fields = binary.AppendUvarint(protowire.AppendTag(fields, rowsField, protowire.BytesType), uint64(len(rows)))
+		if referenced.data = rows; isExclusive {
 			referenced.owner = response
 		}
 	} else if len(row.GetValue()) >= guard.MinReferencedBytes {

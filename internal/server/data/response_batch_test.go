@@ -38,3 +38,22 @@ func TestEncodedBatchEqualsTheGeneratedEncoding(t *testing.T) {
 		require.True(t, proto.Equal(expected, actual))
 	}
 }
+
+func TestOnlyADirectScanGetsCompressedRowsAndThenNoOthers(t *testing.T) {
+	_, connect := startFramedServer(t, 1<<30, false, func(request *pb.Request, respond func(*pb.Response)) {
+		page := &pb.ScanPage{EncodedRows: []byte("rows"), RowCount: 1}
+		if request.Scan.AcceptsCompression {
+			page.CompressedRows = []byte("block")
+		}
+		respond(&pb.Response{Scan: page})
+	})
+	connection := connect()
+	for isDirect, expected := range map[bool][2]string{false: {"rows", ""}, true: {"", "block"}} {
+		batch := newScanBatch(1)
+		batch.Requests[0].Direct, batch.Requests[0].Scan.AcceptsCompression = isDirect, true
+		require.NoError(t, sendBatch(connection, batch))
+		page := receiveResponses(t, connection, 1)[0].Scan
+		require.Equal(t, expected, [2]string{string(page.EncodedRows), string(page.CompressedRows)})
+		require.EqualValues(t, 1, page.RowCount)
+	}
+}
