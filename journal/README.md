@@ -94,6 +94,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Reads behind deletes](reads-behind-deletes.md)
 - [The visibility index](visibility-index.md)
 - [A cache of repeated scans](page-cache.md)
+- [Cached pages that are compressed once](compressed-pages.md)
 - [Cold reads and fan-in](cold-reads.md)
 - [Multi-get, counts and usage](multi-get-and-usage.md)
 

@@ -81,4 +81,34 @@ With 256 MiB and 75 shards, a node flushes 30 tables of 60 KiB a second, which h
 Loopback has a round trip of 0.1 ms, one clock and no packets of 1,500 bytes, so it cannot answer these:
 
 1. With round trips of 2 to 4 ms and clocks that differ, do longer ticks with urgent slots keep the p99 of `a886ffa1`, and what do they save?
-2. Do delegated reads and compressed pages help at the fivefold rate?
+2. Do delegated reads and [compressed pages](compressed-pages.md) help at the fivefold rate?
+
+These runs alternated on 21 four-core servers for 20 s each, with 200 clients. The new builds have primaries, hedging and batched cross-shard steps too,
+and 8 shards per node against 75. An echo took 1.9-2.5 / 13-21 ms. Latencies are the median generator's p50 / p99. No call failed, and no checker found a violation.
+
+| Rows/s | Variant | Rows/s per core | Read | Write |
+|---|---|---|---|---|
+| 82,250 | `a886ffa1`, twice | 12,330; 12,440 | 9.4 / 53; 8.9 / 64 | 16.9 / 67; 15.9 / 78 |
+| | 3 and 9 ms, uncompressed | 16,070 | 9.8 / 54 | 15.9 / 64 |
+| | **3 and 9 ms**, twice | 17,170; 15,300 | 9.9 / 56; 11.5 / **282** | 16.0 / 66; 17.9 / **313** |
+| | 4 and 12 ms, uncompressed | 17,130 | 10.1 / 32 | 17.7 / 46 |
+| 411,000 | Uncompressed; compressed | 29,070; 28,770 | 22 / 98; 20 / 77 | 31 / 122; 29 / 94 |
+
+That is **1.24 to 1.39 times, against a target of 1.5.** The bad run had three slow seconds, and peers declared one node down in it; the cause was not traced.
+At the fivefold rate every cell was spread, the busiest loop was 58% busy, and loaded nodes delegated in 2 to 99% of their cycles.
+
+## What stands in the way
+
+| Target | State |
+|---|---|
+| `fleet-rate`: 1.8 times within 25 / 10 ms | **Missed.** With flushes and 8 shards against 75, the default pace gave 1.59 times and 4 ms ticks 1.76, both with a read p99 of 11 to 12 ms. At equal shard counts it is about 1.3 |
+| `fleet-peak`: 1.55 times within them | **Missed.** 1.2 to 1.6 times over a baseline from another run or host, with a read p99 of 11 to 18 ms |
+| One leader: 200,000 rows/s on four cores within them | The rate on 2.8 cores, but **26 / 15 ms** |
+
+In a profile of `fleet-rate` with flushes, system calls for clients take 23%, scans 11%, decoding, routing and encoding 13%, peers' packets 7.5%, Raft 8%,
+applies 7%, flushes 6.5%, sleeps and wake-ups 8%, and log writes 3%. No function of Tidemark has 2% apart from its prefetches. A connection carries
+a call every 17 ms, so nine in ten calls have a packet of their own each way, and pure acknowledgements add a fifth.
+
+Not built, each under 2% by that profile: pooled requests (1.6%), acknowledgements of syncs that wait for the next confirmation (1.3%), prefetching across a tick's
+cached pages, and fewer unpaced windows (0.8%). Reading the kernel's page cache on a light loop would save wake-ups, but its readahead can block on a stalled disk.
+A busy loop still compresses entries and encodes the responses to writes, which is 11% of its time. With 64 KiB incompressible values, 46% of a 5 s run was the first touch of fresh heap.

@@ -339,7 +339,7 @@ class GetUsageResponse(_message.Message):
     def __init__(self, row_count: _Optional[int] = ..., byte_count: _Optional[int] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ("span", "read_timestamp", "replica_node_id", "limit", "reverse", "written_after", "keys_only", "count_only", "strict")
+    __slots__ = ("span", "read_timestamp", "replica_node_id", "limit", "reverse", "written_after", "keys_only", "count_only", "strict", "accepts_compression")
     SPAN_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     REPLICA_NODE_ID_FIELD_NUMBER: _ClassVar[int]
@@ -349,6 +349,7 @@ class ScanRequest(_message.Message):
     KEYS_ONLY_FIELD_NUMBER: _ClassVar[int]
     COUNT_ONLY_FIELD_NUMBER: _ClassVar[int]
     STRICT_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTS_COMPRESSION_FIELD_NUMBER: _ClassVar[int]
     span: Span
     read_timestamp: int
     replica_node_id: int
@@ -358,7 +359,8 @@ class ScanRequest(_message.Message):
     keys_only: bool
     count_only: bool
     strict: bool
-    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., replica_node_id: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ..., written_after: _Optional[int] = ..., keys_only: bool = ..., count_only: bool = ..., strict: bool = ...) -> None: ...
+    accepts_compression: bool
+    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., replica_node_id: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ..., written_after: _Optional[int] = ..., keys_only: bool = ..., count_only: bool = ..., strict: bool = ..., accepts_compression: bool = ...) -> None: ...
 
 class ScanResponse(_message.Message):
     __slots__ = ("rows", "read_timestamp", "remaining_span", "row_count")
@@ -373,16 +375,18 @@ class ScanResponse(_message.Message):
     def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., read_timestamp: _Optional[int] = ..., remaining_span: _Optional[_Union[Span, _Mapping]] = ..., row_count: _Optional[int] = ...) -> None: ...
 
 class ScanPage(_message.Message):
-    __slots__ = ("encoded_rows", "read_timestamp", "remaining_span", "row_count")
+    __slots__ = ("encoded_rows", "read_timestamp", "remaining_span", "row_count", "compressed_rows")
     ENCODED_ROWS_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     REMAINING_SPAN_FIELD_NUMBER: _ClassVar[int]
     ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    COMPRESSED_ROWS_FIELD_NUMBER: _ClassVar[int]
     encoded_rows: bytes
     read_timestamp: int
     remaining_span: Span
     row_count: int
-    def __init__(self, encoded_rows: _Optional[bytes] = ..., read_timestamp: _Optional[int] = ..., remaining_span: _Optional[_Union[Span, _Mapping]] = ..., row_count: _Optional[int] = ...) -> None: ...
+    compressed_rows: bytes
+    def __init__(self, encoded_rows: _Optional[bytes] = ..., read_timestamp: _Optional[int] = ..., remaining_span: _Optional[_Union[Span, _Mapping]] = ..., row_count: _Optional[int] = ..., compressed_rows: _Optional[bytes] = ...) -> None: ...
 
 class GetTimestampRequest(_message.Message):
     __slots__ = ("spans", "cutoff_timeout_nanoseconds", "clips_to_loadable_keys")

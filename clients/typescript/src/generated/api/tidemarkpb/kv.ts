@@ -383,6 +383,7 @@ export interface ScanRequest {
   keysOnly: boolean;
   countOnly: boolean;
   strict: boolean;
+  acceptsCompression: boolean;
 }
 
 export interface ScanResponse {
@@ -397,6 +398,7 @@ export interface ScanPage {
   readTimestamp: bigint;
   remainingSpan: Span | undefined;
   rowCount: number;
+  compressedRows: Buffer;
 }
 
 export interface GetTimestampRequest {
@@ -2847,6 +2849,7 @@ function createBaseScanRequest(): ScanRequest {
     keysOnly: false,
     countOnly: false,
     strict: false,
+    acceptsCompression: false,
   };
 }
 
@@ -2884,6 +2887,9 @@ export const ScanRequest: MessageFns<ScanRequest> = {
     }
     if (message.strict !== false) {
       writer.uint32(80).bool(message.strict);
+    }
+    if (message.acceptsCompression !== false) {
+      writer.uint32(320).bool(message.acceptsCompression);
     }
     return writer;
   },
@@ -2973,6 +2979,14 @@ export const ScanRequest: MessageFns<ScanRequest> = {
             message.strict = reader.bool();
             continue;
           }
+          case 40: {
+            if (tag !== 320) {
+              break;
+            }
+
+            message.acceptsCompression = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -3003,6 +3017,7 @@ export const ScanRequest: MessageFns<ScanRequest> = {
     message.keysOnly = object.keysOnly ?? false;
     message.countOnly = object.countOnly ?? false;
     message.strict = object.strict ?? false;
+    message.acceptsCompression = object.acceptsCompression ?? false;
     return message;
   },
 };
@@ -3106,7 +3121,13 @@ export const ScanResponse: MessageFns<ScanResponse> = {
 };
 
 function createBaseScanPage(): ScanPage {
-  return { encodedRows: Buffer.alloc(0), readTimestamp: 0n, remainingSpan: undefined, rowCount: 0 };
+  return {
+    encodedRows: Buffer.alloc(0),
+    readTimestamp: 0n,
+    remainingSpan: undefined,
+    rowCount: 0,
+    compressedRows: Buffer.alloc(0),
+  };
 }
 
 export const ScanPage: MessageFns<ScanPage> = {
@@ -3125,6 +3146,9 @@ export const ScanPage: MessageFns<ScanPage> = {
     }
     if (message.rowCount !== 0) {
       writer.uint32(32).uint32(message.rowCount);
+    }
+    if (message.compressedRows.length !== 0) {
+      writer.uint32(322).bytes(message.compressedRows);
     }
     return writer;
   },
@@ -3174,6 +3198,14 @@ export const ScanPage: MessageFns<ScanPage> = {
             message.rowCount = reader.uint32();
             continue;
           }
+          case 40: {
+            if (tag !== 322) {
+              break;
+            }
+
+            message.compressedRows = Buffer.from(reader.bytes());
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -3199,6 +3231,7 @@ export const ScanPage: MessageFns<ScanPage> = {
       ? Span.fromPartial(object.remainingSpan)
       : undefined;
     message.rowCount = object.rowCount ?? 0;
+    message.compressedRows = object.compressedRows ?? Buffer.alloc(0);
     return message;
   },
 };
