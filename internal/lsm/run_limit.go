@@ -12,7 +12,7 @@ const (
 	// A tree with up to defaultMaxRunCount runs is not merged for its scans.
 	defaultMaxRunCount = 4
 	// These are how much a merge may rewrite for each disk request, and for each search of a run, that it would have saved.
-	mergedBytesPerRequest, mergedBytesPerSearch = 28 << 10, 64
+	mergedBytesPerRequest, mergedBytesPerSearch = 24 << 10, 64
 	// A run joins only newer ones with 1/maxRunSizeRatio of its size: the next flush may undo what scans gain.
 	maxRunSizeRatio = 3
 )

@@ -222,6 +222,7 @@ func TestNoReadSeesTheMergedPartOfATable(t *testing.T) {
 	shard.interruptMerge(1)
 	for range 2 {
 		require.True(t, shard.isInTables("b@10"))
+		require.Less(t, shard.GetErasedThrough(), hlc.Timestamp(20))
 		view := shard.peekView()
 		_, _, isFound, err := view.Get([]byte("b"), 1000)
 		require.NoError(t, err)
