@@ -33,6 +33,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Erasure that rewrites only garbage](selective-erasure.md)
 - [Erasing by replacing blocks](table-revisions.md)
 - [Bounded table files](bounded-tables.md)
+- [Compacting by time](time-windows.md)
 - [`erased` waits for purged shard bounds](purged-bounds.md)
 - [Seals](seals.md)
 - [Retention policies](retention.md)

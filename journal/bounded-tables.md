@@ -49,6 +49,11 @@ Before cluster version 7 the limit is infinite, and the same code writes neither
 | Mixed releases | `TestEarlierClusterVersionGetsNoFieldOfBoundedTables`, `TestGoldenDirectoriesOpen`, `FuzzTableReference`. The snapshot stream is unchanged. |
 | Roles | None: tables are local to a node. |
 
+Nine broken variants, such as a read path that ignores `start`, each fail one of these tests. Three of the first six survived the random models, because a stale row needs a dropped
+point delete and an interrupted merge together. `TestNoReadSeesTheMergedPartOfATable` scripts that.
+
+The old mechanism is `internal/lsm` of release 0.13.0; [experiments/whole-run-tables](../experiments/whole-run-tables/README.md) compares with it.
+
 ## Limits
 
 - A table of an earlier release is divided within the budget for rewrites, in 28 hours for 200 GB. At first only merges divided them, and a model tester showed that a full disk

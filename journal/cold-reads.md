@@ -46,6 +46,8 @@ three alternating pairs on a busy machine, 136 to 213 ms forwards (before: 174 t
 
 ## A limit on runs
 
+[Compacting by time](time-windows.md) has replaced this limit and the fan-in above.
+
 `BenchmarkFullShard`, with the [packed index](table-index.md). The limit applies only if the merge rewrites at most 128 KiB per disk request that
 it would have saved, so followers and trees in memory keep the first row's write amplification.
 
