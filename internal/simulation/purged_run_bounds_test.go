@@ -75,7 +75,10 @@ func TestPurgedKeysBesideRemainingRowsLeaveTheBoundsOfRuns(t *testing.T) {
 	}
 }
 
+// The bound stays only if the runs end at the same rows in each base, which any change of the schedules can alter.
 func TestPurgedKeysLeaveTheBoundsOfAShardWhoseBaseOutlastsEvery(t *testing.T) {
 	t.Parallel()
-	assert.Zero(knownbug.ExpectFailure(t, "purged-bound-outlives-keep"), countRepeatedPurgedBounds(t, 400*time.Millisecond, 4, 20))
+	for _, pageInterval := range []time.Duration{350 * time.Millisecond, 400 * time.Millisecond} {
+		assert.Zero(knownbug.AllowFailure(t, "purged-bound-outlives-keep"), countRepeatedPurgedBounds(t, pageInterval, 4, 20))
+	}
 }

@@ -27,7 +27,7 @@ func (store *delayedCreationStore) CreateFile(name string, data []byte) error {
 	return store.Memory.CreateFile(name, data)
 }
 
-// The idle writer runs for three ledger intervals during each of the target's first maxAttemptCount appends.
+// The idle writer runs for six ledger intervals during each of the target's first maxAttemptCount appends. It can skip three in a row.
 func TestSlowTakeOverFencesAnIdleRunningWriter(t *testing.T) {
 	const maxAttemptCount = 30
 	t.Parallel()
@@ -38,7 +38,7 @@ func TestSlowTakeOverFencesAnIdleRunningWriter(t *testing.T) {
 	store := &delayedCreationStore{Memory: target.store, beforeCreation: func() {
 		if attemptCount < maxAttemptCount && source.readWriterID() == source.firstClusterID {
 			attemptCount++
-			source.runFor(3 * source.backupTuning.LedgerInterval)
+			source.runFor(6 * source.backupTuning.LedgerInterval)
 		}
 	}}
 	target.parameters, target.backupTuning = getScenarioParameters(), source.backupTuning

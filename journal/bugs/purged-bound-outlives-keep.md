@@ -35,6 +35,6 @@ Widening a run on the writing node was rejected by reading: a leader of 0.12.0 w
   No fix was attempted, for lack of time. Left to try: also extend such a span backwards to its shard's start, if those keys have had no base since it became due, and do not divide it there.
 
 **Tests:** `TestPurgedKeyLeavesTheBoundsOfRunsWithinKeep` and `TestPurgedKeysBesideRemainingRowsLeaveTheBoundsOfRuns` in `internal/simulation`, which find 8 to 17 such runs without the fix.
-`TestPurgedKeysLeaveTheBoundsOfAShardWhoseBaseOutlastsEvery` and `TestLaterBasesOmitThePurgedBoundOfAShard` are expected to fail.
+`TestLaterBasesOmitThePurgedBoundOfAShard` is expected to fail. `TestPurgedKeysLeaveTheBoundsOfAShardWhoseBaseOutlastsEvery` may fail: of nine nearby timings, one showed the bug.
 
 **Cost:** The later keys of a shard can get their next base before they are due. No format changes.
