@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -47,8 +46,6 @@ type goldenCluster struct {
 	LegalHolds []string `json:"legal_holds"`
 	// hasValueHashes is set for release 0.1.0, whose claims hash the values of a named batch.
 	hasValueHashes bool
-	// hasManualBounds is set once the test has split at every element of ShardStarts.
-	hasManualBounds bool
 }
 
 func TestGoldenClusters(t *testing.T) {
@@ -64,11 +61,9 @@ func TestGoldenClusters(t *testing.T) {
 			require.EqualValues(t, version.BaselineClusterVersion, runJSON[upgradeStatus](runner, "upgrade", "status").ClusterVersion)
 
 			// Splits make the current code write a checkpoint of each shard from the old files.
-			golden.ShardStarts, golden.hasManualBounds = append(golden.ShardStarts, "row/050", "row/200", "row/400", "row/700", "row/900", "u"), true
-			for _, key := range golden.ShardStarts {
-				if key != "" { // At an existing bound, a split only makes it manual.
-					runner.requireExit(exitSuccess, "shard", "split", key)
-				}
+			for _, key := range []string{"row/050", "row/200", "row/400", "row/700", "row/900", "u"} {
+				runner.requireExit(exitSuccess, "shard", "split", key)
+				golden.ShardStarts = append(golden.ShardStarts, key)
 			}
 			runner.requireExit(exitSuccess, "put", "new", "value")
 			addReceiptsUntilDirectorySplits(t, runner)
@@ -119,7 +114,8 @@ func startGoldenCluster(t *testing.T, archivePath string) (golden goldenCluster,
 	reserveGoldenCluster(t, directory)
 	options := getGoldenOptions(directory)
 	options.NodeCount, options.BasePort, options.MemoryBytes = len(golden.NodeIDs), golden.BasePort, 0
-	options.Settings = append(options.Settings, "--disable-balancing=true")
+	// Releases before merges marked no bound as manual, so their small shards would merge after about 10 s.
+	options.Settings = append(options.Settings, "--disable-balancing=true", "--disable-merges=true")
 	return golden, localtest.StartCluster(t, options)
 }
 
@@ -192,27 +188,10 @@ func (golden *goldenCluster) checkAnswers(t *testing.T, cluster *local.Cluster) 
 		for _, route := range routes.Routes {
 			starts = append(starts, string(route.Shard.Start))
 		}
-		if golden.hasManualBounds {
-			require.ElementsMatch(collect, golden.ShardStarts, starts)
-		} else { // Releases before merges marked no bound as manual, so their small shards merge after about 10 s.
-			require.Subset(collect, golden.ShardStarts, starts)
-			require.Len(collect, starts, len(golden.ShardStarts)-countLoggedMerges(cluster))
-		}
+		require.ElementsMatch(collect, golden.ShardStarts, starts)
 	}, time.Minute, 50*time.Millisecond)
 	runner.requireExit(exitSuccess, "verify")
 }
-
-// countLoggedMerges returns how many data shards the nodes have merged away.
-func countLoggedMerges(cluster *local.Cluster) (count int) {
-	for _, node := range cluster.Nodes {
-		log, _ := os.ReadFile(node.LogPath)
-		count += len(dataMergePattern.FindAll(log, -1))
-	}
-	return count
-}
-
-// The ID of a system shard has 13 digits.
-var dataMergePattern = regexp.MustCompile(`msg="merged shards" .* source=\d{1,12} `)
 
 // removeNewFields deletes the fields of the JSON value actual that expected lacks, at any depth.
 func removeNewFields(expected, actual any) {

@@ -49,6 +49,8 @@ func newSettingsFlags(config *server.Config, logLevel *slog.Level) *pflag.FlagSe
 	flags.BoolVar(&config.Tuning.DisableBalancing, "disable-balancing", false, "do not split, move or transfer shards only to balance load")
 	flags.Uint32Var(&config.Tuning.MaxVersion, "max-version", 0, "support cluster versions only up to this one, to test upgrades")
 	_ = flags.MarkHidden("max-version")
+	flags.BoolVar(&config.Tuning.DisableMerges, "disable-merges", false, "merge no shards without a command, to test a fixed layout")
+	_ = flags.MarkHidden("disable-merges")
 	flags.TextVar(logLevel, "log-level", slog.LevelInfo, "the lowest `level` that is logged: debug, info, warn or error")
 	return flags
 }
