@@ -101,6 +101,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 
 ## Storage
 
+- [Compressing the log: a design, not built](log-compression.md)
 - [Loaded versions in storage](loaded-versions.md)
 - [The shared log](shared-log.md)
 - [Restart: reading the log once](restart-replay.md)
@@ -170,6 +171,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 
 ## Tests and reviews
 
+- [Preparing the code for several redesigns at once](groundwork-of-0.14.0.md)
 - [The checker](checker.md)
 - [What the simulation found](simulation.md)
 - [Simulation invariants and profiles](simulation-invariants.md)
