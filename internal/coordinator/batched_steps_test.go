@@ -69,3 +69,20 @@ func TestBlockedReadDoesNotWaitForTheBatchOfAResolution(t *testing.T) {
 	}
 	require.NotZero(t, blockedCount)
 }
+
+func TestSeveralWaitingStepsCloseTheBatchesWithTheNextRead(t *testing.T) {
+	const batchInterval = 400 * time.Millisecond
+	for writeCount, isExpedited := range map[int]bool{2: false, 3: true} {
+		cluster, homeLeader := startBatchingCluster(t, batchInterval)
+		participantLeader, _ := cluster.findLeader("z")
+		cluster.requireSuccess(participantLeader, newPuts("z"))
+		cluster.requireSuccess(participantLeader, newPuts("z")) // A batch interval has just begun.
+		for index := range writeCount {
+			cluster.startRequest(homeLeader, newPuts(fmt.Sprint("a", index), fmt.Sprint("z", index)))
+		}
+		cluster.world.RunFor(batchInterval / 10)
+		cluster.requireSuccess(participantLeader, &pb.Request{Get: &pb.GetRequest{Key: []byte("z")}})
+		cluster.world.RunFor(batchInterval / 10)
+		require.Equal(t, isExpedited, len(cluster.getLeaderReplica("z").GetState().Prepared) > 0, "%d writes", writeCount)
+	}
+}
