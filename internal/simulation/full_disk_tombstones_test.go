@@ -62,7 +62,8 @@ func TestPurgedBoundRewritesNoLargeTombstonesOnFullDisks(t *testing.T) {
 			scenario.runFor(scenario.historyDuration * 3 / 4)
 			scenario.purgeLongSpans(keyIndex, 40)
 			scenario.runFor(2 * time.Second) // A checkpoint stores the tombstones.
-			scenario.fillBelowReserve(24, scenario.machines...)
+			// The reserve is 25%. The source's nodes free over 1% meanwhile, and a quorum above its reserves may split.
+			scenario.fillBelowReserve(map[string]uint64{"target": 24, "source": 22}[name], scenario.machines...)
 			expected := scenario.listDataShards()
 			scenario.runFor(scenario.historyDuration * 3 / 4)
 			actual := scenario.listDataShards()

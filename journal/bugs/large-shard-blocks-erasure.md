@@ -23,6 +23,6 @@ and the erasure then revises the tables in place. On real processes the purge wa
 
 **Second fix:** [Bounded tables](../bounded-tables.md) replace that. Each fits in the reservation for compactions, and an erasure rewrites one at a time.
 
-**Still open:** A larger table from before cluster version 7, or from a larger disk, if a split has shared it or most of its blocks have garbage. Such tables are divided at 2 MiB/s while there is space. Otherwise its rewrite is repeated every two seconds, and the receipt does not name the disk.
+**Still open:** A larger table from before cluster version 7, or from a larger disk, if a split has shared it or most of its blocks have garbage. Such tables are divided at 2 MiB/s while there is space, unless the erasure deadline is so short that an erasure is always under two minutes away. Otherwise its rewrite is repeated every two seconds, and the receipt does not name the disk.
 
 **Tests:** `TestPurgeIsErasedBesideSharedTablesThatFitOnlyOneAtATime` and `TestPurgeIsErasedBesideASharedTableThatExceedsTheFreeSpace` in `internal/simulation`. The latter's case without a bound is expected to fail.
