@@ -43,6 +43,27 @@ At 100% the cells spread their leaderships, which makes the batches small again.
 **The last change gives back part of that gain: 25% now costs 1.45 times the default,** with a write p99 within its limit of 25 ms. The limit comes before the CPU.
 100% was not measured with it. Closing the batches at every second tick would lie between the two, and was not tried.
 
+### Each change alone, on separate machines
+
+The question was whether the delegated poll and the batches are worth their latency at a real round trip. On 21 servers at 82,250 rows/s, with 9 ms batches, [seven policies alternated](../experiments/follower-policies)
+in one run for each share. An echo took 2 ms. Policies that should be equal differ by about 2% in CPU, and by up to three times in their p99, so only medians are given.
+
+| Policy | 1%: server cores | All writes; those across shards, ms | 25%: cores | ms |
+|---|---|---|---|---|
+| **All changes** | 5.05 | 14.5; 34.1 | 7.37 | 16.1; 36.5 |
+| A direct poll | 4.96 | 14.5; 31.0 | 7.53 | 17.0; 34.4 |
+| Urgent steps and a direct poll, as before | 5.30 | 14.4; **23.2** | 7.69 | 18.1; 32.7 |
+| No early batches | 5.04 | 14.6; 34.6 | 6.68 | 19.5; 42.7 |
+| `Finish` with the next batch | 5.12 | 14.6; 34.4 | 7.30 | 16.3; 36.9 |
+| Lazy appends sync at once | 5.12 | 14.6; 34.4 | 7.24 | 16.0; 36.3 |
+| Held entries in the shard's phase | 5.11 | 14.4; 33.8 | 7.18 | 16.1; 36.6 |
+
+- Batched steps save 5% of the default's CPU, and 4% at 25%, or 13% without the early batches. That is much less than on loopback.
+- **The median target is missed, and is farther than before:** a write across shards takes 2.35 times a plain one, where urgent steps took 1.6 times.
+- The delegated poll costs 2 to 3 ms. It saves 2% at 25%, or 4% of the machines' time with their tunnels, and nothing measurable at 1%. It stays because a larger fleet merges fewer
+  packets; that was not measured, and it should go if 120 machines show no gain.
+- The last three changes are each within the noise.
+
 ## What stands in the way
 
 **CPU.** A write across shards still adds about 170 µs, where 1.2 times permits 70. Its five commands are decoded and applied on five replicas, at 2.8 µs each, and the rest is

@@ -24,7 +24,8 @@ Lateness belongs to a machine, so the leaders of a node share it. `replica/hedge
 
 21 four-core servers carried 82,250 rows/s, with 8 shards per node and one leader per cell. Two separate runs differ by more than these policies do, so
 [they alternated each second](../experiments/follower-policies) in one run, for 12 s of samples each. An echo took 3.8 / 28 ms. Reads and writes are the median generator's p50 / p99 in ms.
-The p99s of policies that should be equal differ by up to 20 ms for requests, and 6 ms for confirmations.
+The p99s of policies that should be equal differ by up to 20 ms for requests, and 6 ms for confirmations; in a later run, by three times. They are weak evidence.
+The former hedge itself was not among the policies, and a separate comparison with it failed through a fault of its script.
 
 | Policy | Server cores | Confirmation | Commit | Read | Write |
 |---|---|---|---|---|---|
@@ -37,7 +38,7 @@ The p99s of policies that should be equal differ by up to 20 ms for requests, an
 | All four | 6.92 | 8.0 / 32 | 9.7 / 40 | 17.3 / 75 | 24.9 / 88 |
 | The two with the lowest mean, all four in 1 of 16 periods, and a hedge only after 100 ms | 6.49 | 7.9 / 38 | 10.6 / 52 | 16.8 / 92 | 25.5 / 107 |
 
-The hedges reach the p99 of asking all four, at a third of its cost. In this run, 12% of the batches were hedged, because cycles with acknowledgements counted towards the budget. That is fixed.
+The hedges reach the p99 of asking all four, at a third of its cost. In this run, 12% of the batches were hedged, because cycles with acknowledgements counted towards the budget. After that fix, it was 3%.
 The pair with the lowest mean is dear because it differs between shards, and it does nothing against a sudden stall.
 
 | The chosen policy, with | Server cores | Read | Write |
@@ -50,7 +51,8 @@ The pair with the lowest mean is dear because it differs between shards, and it 
 
 ## The targets are missed
 
-As multiples of the echo, a read took 4.7 / 2.5 against a target of 3 / 1.7, and a write 6.9 / 2.9 against 4.9 / 2.3.
+As multiples of the echo, a read took 4.7 / 2.5 against a target of 3 / 1.7, and a write 6.9 / 2.9 against 4.9 / 2.3. A later run, with ticks of 3 ms and batches of 9 ms, had an echo of 1.9 / 20,
+reads of 8.9 / 61 and writes of 14.7 / 75 over all its policies: 4.7 / 3.0 and 7.7 / 3.7.
 
 **The followers are no longer what a request waits for.** With all four asked, the median confirmation still took 8.0 ms, twice an echo, and its p99 was that of the hedges. What all four exchanges share is the leader's machine.
 It waits for its own ticks, and probably for its own network queue, which carries the pages of a whole cell through a software tunnel; that queue was not measured.
