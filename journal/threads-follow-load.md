@@ -97,12 +97,31 @@ and 8 shards per node against 75. An echo took 1.9-2.5 / 13-21 ms. Latencies are
 That is **1.24 to 1.39 times, against a target of 1.5.** The bad run had three slow seconds, and peers declared one node down in it; the cause was not traced.
 At the fivefold rate every cell was spread, the busiest loop was 58% busy, and loaded nodes delegated in 2 to 99% of their cycles.
 
+## Result on one machine
+
+Commit `df9eaf25` has all of this, and also primaries, hedging, batched cross-shard steps and bounded tables. Runs of 8 s, alone, with flushes:
+
+| Rows/s per core; p99 | `a886ffa1`, 75 shards | `a886ffa1`, 8 shards | New, 8 shards |
+|---|---|---|---|
+| `fleet-rate` | 7,980; 28.9 / 18.3 | 12,570; 19.7 / 10.5 | 13,650; 23.3 / 11.8, and 15,560; 22.5 / 10.05 |
+| `fleet-peak` | 16,210; 45.8 / 31.1 | Not run | 22,900; 27.8 / 14.6 |
+
+The other shapes ran once each, as four simultaneous clusters of nine nodes with 8 shards each. That overloaded the machine, so their p99s of 14 to 200 ms say little;
+the new read p99 was the higher in eight of twelve pairs. No call failed, and no checker found a violation. Rows/s per core over `a886ffa1`:
+
+| 7-reads | 3-reads | gets | hot-channel | one-row | cold-channels | older-pages | random-keys | incompressible | long-keys | small-deletes | Mutual TLS |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1.32 | 1.25 | 1.20 | 1.19 | 1.18 | 1.16 | 1.13 | 1.10 | 1.09 | 1.05 | 1.03 | **0.98** |
+
+These runs did not record whether the cells kept their primaries. Unary gets and scans, direct and forwarded, had 0.94 to 1.19 times the CPU per call of `a886ffa1`
+in one simultaneous run of `BenchmarkOperations` on an overloaded machine. 16 synchronous callers had 0.76 to 1.47 times its rate in three such runs, the lowest before quick attempts were limited.
+
 ## What stands in the way
 
 | Target | State |
 |---|---|
-| `fleet-rate`: 1.8 times within 25 / 10 ms | **Missed.** With flushes and 8 shards against 75, the default pace gave 1.59 times and 4 ms ticks 1.76, both with a read p99 of 11 to 12 ms. At equal shard counts it is about 1.3 |
-| `fleet-peak`: 1.55 times within them | **Missed.** 1.2 to 1.6 times over a baseline from another run or host, with a read p99 of 11 to 18 ms |
+| `fleet-rate`: 1.8 times within 25 / 10 ms | **Missed.** 1.71 and 1.95 times with 8 shards against 75, at a read p99 of 11.8 and 10.05 ms. **Most of that is the shard count:** with 8 on both sides it is 1.09 and 1.24 |
+| `fleet-peak`: 1.55 times within them | **Missed:** 1.41 times, with 8 shards against 75, at 28 / 15 ms |
 | One leader: 200,000 rows/s on four cores within them | The rate on 2.8 cores, but **26 / 15 ms** |
 
 In a profile of `fleet-rate` with flushes, system calls for clients take 23%, scans 11%, decoding, routing and encoding 13%, peers' packets 7.5%, Raft 8%,
