@@ -113,7 +113,7 @@ the new read p99 was the higher in eight of twelve pairs. No call failed, and no
 |---|---|---|---|---|---|---|---|---|---|---|---|
 | 1.32 | 1.25 | 1.20 | 1.19 | 1.18 | 1.16 | 1.13 | 1.10 | 1.09 | 1.05 | 1.03 | **0.98** |
 
-These runs did not record whether the cells kept their primaries. Unary gets and scans, direct and forwarded, had 0.94 to 1.19 times the CPU per call of `a886ffa1`
+These runs did not record whether the cells kept their primaries. Unary gets and scans, direct and forwarded, had 0.96 to 1.19 times the CPU per call of `a886ffa1`
 in one simultaneous run of `BenchmarkOperations` on an overloaded machine. 16 synchronous callers had 0.76 to 1.47 times its rate in three such runs, the lowest before quick attempts were limited.
 
 ## What stands in the way
