@@ -130,6 +130,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [One baseline, and clusters that raise themselves to it](one-baseline.md)
 - [Trial of the baseline, the routes and the checker's sample](trial-of-upgrades-and-routes.md)
 - [Trial of bounded tables, encrypted backups, multi-scans and undo holds](trial-of-tables-backups-and-multi-scans.md)
+- [Trial of threads, hedges and primaries](trial-of-the-request-path.md)
 - [Wake-ups, pacing and processors](event-loop.md)
 - [Pacing within the latency limits](pacing.md)
 - [Threads and ticks that follow the load](threads-follow-load.md)
