@@ -88,7 +88,7 @@ func (directory *Directory) callService(request *directorypb.ServiceRequest, tim
 				failure.Routes = []*pb.Route{response.Redirect.Route}
 				handleFailure(failure)
 			default:
-				directory.search = serviceSearch{}
+				directory.search = serviceSearch{answeringNode: node, isRelay: isRelay}
 				done(response)
 			}
 		})
@@ -101,6 +101,9 @@ func (directory *Directory) callService(request *directorypb.ServiceRequest, tim
 type serviceSearch struct {
 	retry        routing.Retry
 	failureCount int
+	// answeringNode ended the last search. The route may name no leader for good: it keeps the term of a lost campaign.
+	answeringNode identity.NodeID
+	isRelay       bool
 }
 
 // GetLeader returns the node that is last known to lead the directory, or zero.
@@ -114,6 +117,9 @@ func (directory *Directory) selectServiceNode() (node identity.NodeID, isRelay b
 	options, search := &directory.options, &directory.search
 	if directory.service != nil {
 		return options.NodeID, false
+	}
+	if search.failureCount == 0 && search.answeringNode != 0 && directory.getServiceLeader() == 0 {
+		return search.answeringNode, search.isRelay
 	}
 	if search.failureCount >= knownReplicaAttemptCount && options.Random.IntN(2) == 0 {
 		if nodes := directory.listKnownNodes(); len(nodes) > 0 {

@@ -39,3 +39,15 @@ func (directory *Directory) ReportShards(firstID, count uint64, done func(*pb.Er
 func (directory *Directory) CountShardsAndHints() (shardCount, hintCount int) {
 	return directory.catalog.CountShards(), len(directory.hints)
 }
+
+// SelectServiceNode returns the node that the next call to the service tries first.
+func (directory *Directory) SelectServiceNode() identity.NodeID {
+	node, _ := directory.selectServiceNode()
+	return node
+}
+
+// ObserveLostCampaign leaves the node with a route of the directory shard that has a later term than the leader's, and no leader.
+func (directory *Directory) ObserveLostCampaign() {
+	route := directory.options.SystemRoutes.Find(nil)
+	directory.ObserveSeed(&Seed{Route: &pb.Route{Shard: route.Shard, Term: route.Term + 1}})
+}

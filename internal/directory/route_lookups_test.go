@@ -64,3 +64,20 @@ func TestDirectRequestsWithAStaleRouteCostOneLookup(t *testing.T) {
 	require.True(t, cluster.nodes[route.LeaderNodeId-1].Store.FindReplica(route.Shard.GetShardID()).IsLeader())
 	require.EqualValues(t, 1, cluster.sumStats(countLookups)-initialCount)
 }
+
+// A search for each call would cost a timeout for each page of records while one replica is silent.
+func TestNodeWithoutALeaderHintRemembersTheService(t *testing.T) {
+	cluster := newTestCluster(t, 7, directory.Tuning{DisableMerges: true, DisableBalancing: true})
+	cluster.waitUntilSettled()
+	descriptor := cluster.nodes[0].Directory.GetSeed().Route.Shard
+	cluster.killNodes(cluster.nodes[descriptor.Replicas[0].GetNode()-1], cluster.nodes[descriptor.Replicas[1].GetNode()-1])
+	cluster.world.RunFor(5 * time.Second)
+	leader := cluster.getDirectoryLeader()
+	for _, target := range cluster.listLiveNodes() {
+		target.Directory.ObserveLostCampaign()
+		require.Nil(t, cluster.run(target, (*directory.Directory).Sync))
+		for range descriptor.Replicas {
+			require.Same(t, leader, cluster.nodes[target.Directory.SelectServiceNode()-1])
+		}
+	}
+}

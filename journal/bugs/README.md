@@ -614,6 +614,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [Seals keep a purged bound from being merged away](seals-block-erasure.md) | fixed |
 | [A tenant's undo of two separate prefixes had no hold](separate-spans-get-no-hold.md) | fixed |
 | [The clients accepted a server that was no node](server-name-unchecked.md) | fixed |
+| [A node without a leader hint searched for the directory's leader in each call](service-search-repeats-for-each-call.md) | fixed |
 | [A node on a tight disk ignored the log that it had set aside](set-aside-no-room.md) | fixed |
 | [Erasure waited while several links were cut and no voter reached all replicas](several-cut-links.md) | fixed |
 | [A purge passed `--max-shards` on a node that had missed a split](shard-limit-old-routes.md) | fixed |
