@@ -62,7 +62,7 @@ With 256 MiB and 75 shards, a node flushes 30 tables of 60 KiB a second, which h
 - **Utilization is no measure of an unpaced loop's load:** it is nearly 100% at a rate that takes 45% when paced. Pacing began only with the next second, so primaries resigned at the start of every load. It now begins within three windows of 62 ms.
 - **Quick attempts at every rate** paced 28% of the cycles of 16 synchronous callers: a node that starts alone sees only its own part of their delay. They are limited to 6,000 requests per second and more. On an overloaded machine `a886ffa1` showed the same fault in one of three runs.
 - **The watchdog of brief tasks** relied on a log write every 9 ms to postpone it. It is now cancelled after each task.
-- Five scripted tests of the store changed their outcome with the thread of the applies. Two showed that inline applies must report the growth of the write buffers. Scripted tests keep the delegating schedule, and the seeds with batches alternate. With every apply inline, the smallest disk of `TestPurgeFreesASmallerDiskThatFilledFirst` stays full after the purge of one tenant. It has installed a snapshot by then, and the remaining rows fill it to 87%: the case's expectation is marginal, and no space leaks.
+- Five scripted tests of the store changed their outcome with the thread of the applies. Two showed that inline applies must report the growth of the write buffers. Scripted tests keep the delegating schedule, and the seeds with batches alternate. With every apply inline, the smallest disk of `TestPurgeFreesASmallerDiskThatFilledFirst` stays full after the purge of one tenant. It has installed a snapshot by then, and the remaining rows fill it to 87%: the case's expectation is marginal, and no space leaks. Four more tests of the store then fail: on a bound of time, one of space (by 88 bytes), a count of checkpoints, and a start without the first log segments that is no longer refused. After that start every row was still present.
 
 ## Interactions
 
