@@ -32,6 +32,9 @@ type timedLoad struct {
 	allowedP99 time.Duration
 }
 
+// unhedgedP99 bounds the p99 of a cluster whose hedges hide no slow sync. With them, a healthy p99 varies from 8 to 15 ms.
+const unhedgedP99 = 19 * time.Millisecond
+
 // loadProfile configures a timedLoad. Each put takes applyCost of CPU time on every running node.
 type loadProfile struct {
 	clientCount, shardCount, keyCount   int
@@ -178,6 +181,7 @@ func TestClientGoesAroundItsFaultyPathToALeader(t *testing.T) {
 		t.Run(delay.String(), func(t *testing.T) {
 			runTimedScenario(t, 1, func(load *timedLoad) {
 				client, target := load.clients[0], drawElement(load.random, load.machines...)
+				load.allowedP99 = unhedgedP99
 				load.requireSmallCost(func() { client.pathDelays[target.id] = delay })
 				require.True(t, client.IsBypassed(target.id))
 				clear(client.pathDelays)
@@ -237,7 +241,7 @@ func TestPauseOfAllNodesCausesNoDemotionAndFewProbes(t *testing.T) {
 			load.world.Schedule(time.Second, machine.process.Resume)
 		}
 		during := load.measureFor(1100 * time.Millisecond)
-		load.healthy, load.degraded = healthy(), load.measureFor(2*time.Second)()
+		load.healthy, load.degraded, load.allowedP99 = healthy(), load.measureFor(2*time.Second)(), unhedgedP99
 		requireAtMost(t, "longest write", slices.Max(during()), 1100*time.Millisecond)
 		// A client probes a node once as a suspect, and as a follower only until it finds it silent.
 		require.LessOrEqual(t, load.counts["client probes"]-probeCount, uint64(2*founderCount*len(load.clients)))
