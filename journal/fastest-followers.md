@@ -77,4 +77,5 @@ No answer depends on which followers are asked: quorums are counted as before. T
 ## Wrong guesses
 
 - I expected all four to approach the bare pattern's median. It gained 0.2 ms for confirmations, and 1.4 ms for commits.
+- Two more tests that compare a degraded p99 with the healthy one now permit 19 ms. Their degraded p99 was at most 16 ms in 12 seeds; in 0.13.0 it was 14 to 18.5, under limits of 19.8 and more.
 - In the simulation the healthy p99 of a write fell from 17 to 9 ms, through the hedges and [fewer lazy syncs](cross-shard-cost.md#lazy-followers). A test that compared two degraded nodes with that figure then failed, although their p99 was unchanged.

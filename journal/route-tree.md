@@ -104,6 +104,8 @@ without TLS, once before and once after the first two corrections below. The sec
   The price: each new service sends every node every hint once.
 - **A random node for each call without a route** connects all pairs of nodes. With one forwarder per client, four lookups at a time and the rule for busy leaders, forwarded requests fell from 61,000 to 4,900.
 - **Rechecking only a suspect's voters** misses a shard that has split or moved meanwhile. A model tester saw UNAVAILABLE in 10 of 930 calls during pre-splits. With further samples it was 0 of 905.
+- The invariant took a merged shard's absence for a missing record, in one seed of 32,000. A copy had skipped the merged descriptor for that of a later split, whose other
+  part was not recorded yet, and so still had the source. The feed of 0.13.0 omits the same record. By reasoning only, the source's bound cannot outlast `erased` there: the part's leader must report before the watermark moves, and its report records the part.
 - The first invariant compared copies even after a majority had returned to old disks. The directory then loses records that some copies have.
 
 ## What stands in the way

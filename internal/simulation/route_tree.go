@@ -22,6 +22,22 @@ type directoryWrite struct {
 
 type recordSequences map[catalog.Key]uint64
 
+// isRecordOfMergedShard reports whether key is that of a shard which a committed merge has replaced. No record marks such a shard,
+// so a copy that has skipped the merged descriptor keeps it until the directory has the child that starts at or before it.
+func (cluster *cluster) isRecordOfMergedShard(key catalog.Key) bool {
+	for _, source := range cluster.observed.descriptors {
+		if catalog.GetShardKey(source.GetShardID()) != key {
+			continue
+		}
+		for _, target := range cluster.observed.descriptors {
+			if target.HasReplaced(source) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // observeRecords checks that all copies have the same records when they accept one cluster record, apart from later settings.
 func (cluster *cluster) observeRecords(observed *machine) {
 	id, agent := observed.id, observed.node.Directory
@@ -46,7 +62,7 @@ func (cluster *cluster) observeRecords(observed *machine) {
 		}
 		for _, copies := range [][2]recordSequences{{expected, actual}, {actual, expected}} {
 			for key, sequence := range copies[0] {
-				if sequence <= write.sequence && copies[1][key] < sequence {
+				if sequence <= write.sequence && copies[1][key] < sequence && (copies[1][key] != 0 || !cluster.isRecordOfMergedShard(key)) {
 					cluster.reportFailure("node %d and an earlier node have cluster record %d, but only one has record %d", id, write.sequence, sequence)
 					return
 				}
