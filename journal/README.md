@@ -200,6 +200,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [The reproductions of earlier bugs, run again for 0.13.0](regression-suites-of-0.13.0.md)
 - [Operating points, and PostgreSQL as the peer](operating-points.md)
 - [Where the time goes in release 0.13.0](time-table-0.13.0.md)
+- [Where the time goes in release 0.14.0](time-table-0.14.0.md)
 - [Release 0.14.0 against 0.13.0 on one machine](time-table-0.14.0-local.md)
 - [One unreported failure in a run without faults](unreported-failure.md)
 - [Choosing the loads for the comparison with etcd](etcd-comparison.md)
