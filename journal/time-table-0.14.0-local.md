@@ -1,6 +1,6 @@
 # Release 0.14.0 against 0.13.0 on one machine
 
-**At `fleet-rate` as defined, 0.14.0 is no cheaper than 0.13.0, and its p99 is worse in every run.** Without flushes it serves 1.19 times the rows per core.
+**At `fleet-rate` as defined, 0.14.0 is no cheaper than 0.13.0, and its p99 is worse in every run.** The other points gain 5 to 19% in rows per core, with overlapping ranges.
 
 ## Method
 
@@ -11,7 +11,8 @@ The new commit's `measure` and generator drove both. Each round had a new seed, 
 NEW/bin/measure fleet-rate --servers RELEASE/bin/tidemark --generator NEW/bin/tidemark --duration 20s --seed 1401
 ```
 
-"No flushes" adds `--node-memory-mib 0`. The third round of `fleet-rate` adds `--time-table` for both releases, so it includes the probes' load. Latencies are in ms.
+"No flushes" adds `--node-memory-mib 0`, and "8 shards" adds `--shards-per-node 8`. `fleet-peak` and "8 shards" ran on a second such machine.
+The third round of `fleet-rate` adds `--time-table` for both releases, so it includes the probes' load. Latencies are in ms.
 
 ## Medians and ranges
 
@@ -21,16 +22,23 @@ NEW/bin/measure fleet-rate --servers RELEASE/bin/tidemark --generator NEW/bin/ti
 | | New | 8,514 (8,377-9,021) | **0.96** (0.88-1.02) | 12.3 | 36.6 (33.5-37.6) | 5.7 | 27.3 (24.6-27.8) |
 | `fleet-rate`, no flushes | Old | 11,982 (11,388-13,703) | | 11.5 | 19.8 (18.4-22.9) | 4.7 | 10.5 (8.8-12.3) |
 | | New | 14,221 (13,415-15,416) | **1.19** (0.98-1.35) | 10.3 | 20.9 (19.1-21.0) | 4.2 | 9.7 (8.8-10.1) |
+| `fleet-peak` | Old | 16,475 (16,022-18,161) | | 20.9 | 55.5 (29.6-103.4) | 10.5 | 33.3 (17.5-70.7) |
+| | New | 17,870 (16,363-17,933) | **1.08** (0.99-1.08) | 15.0 | 36.1 (34.0-118.8) | 7.3 | 26.0 (24.2-90.1) |
+| `fleet-rate`, 8 shards | Old | 12,882 (10,566-13,562) | | 11.2 | 19.1 (17.9-59.6) | 4.6 | 10.4 (9.2-39.7) |
+| | New | 13,582 (12,239-13,934) | **1.05** (1.00-1.16) | 10.5 | 20.9 (20.7-21.6) | 4.5 | 10.4 (10.4-11.4) |
 
 ## Targets
 
 | Target | Result |
 |---|---|
 | `fleet-rate`: 1.8 times, within 25 / 10 ms | **Missed.** 0.96 times, at 36.6 / 27.3 |
-| `fleet-peak`: 1.55 times, within them | Not measured here |
+| The same with 8 shards per node | **Missed.** 1.05 times, at 20.9 / 10.4. Against the old release with 75 shards, on the other machine, it is 1.53 |
+| `fleet-peak`: 1.55 times, within them | **Missed.** 1.08 times, at 36.1 / 26.0 |
 | One leader on four cores: 200,000 rows/s, within them | Not measured here. [Single runs](threads-follow-load.md) missed the latencies |
 | 21 separate machines: 1.5 times. 2,350,000 rows/s on 120 machines | One machine cannot measure them |
 | CPU with 25% and 100% cross-shard messages: 1.2 and 2.5 times the default's | Not measured here; see [their entry](cross-shard-cost.md) |
+
+`one-leader`, `light`, `callers`, `saturated` and `fleet-burst` were not run, for lack of time.
 
 ## Every run
 
@@ -51,13 +59,27 @@ The host's wait is the seconds that all virtual CPUs waited for the host during 
 | | New | 1402 | 78,369 | 13,415 | 10.6 / 20.9 | 4.3 / 10.1 | 0; 0 | 1,905 | 0 | 0 | 12 | 10 |
 | | Old | 1403 | 78,346 | 11,388 | 12.3 / 22.9 | 5.3 / 12.3 | 0; 0 | 959 | 0 | 0 | 0 | 43 |
 | | New | 1403 | 78,302 | 15,416 | 10.2 / 19.1 | 4.1 / 8.8 | 0; 0 | 1,905 | 0 | 0 | 0 | 8 |
+| `fleet-peak` | Old | 1411 | 176,382 | 16,022 | 33.5 / 103.4 | 17.4 / 70.7 | 0; 0 | 5 | 3,234 | 282 | 0 | 529 |
+| | New | 1411 | 176,730 | 16,363 | 25.6 / 118.8 | 14.4 / 90.1 | 0; 0 | 5 | 3,390 | 0 | 1 | 245 |
+| | Old | 1412 | 176,332 | 16,475 | 20.9 / 55.5 | 10.5 / 33.3 | 0; 0 | 31 | 3,234 | 294 | 0 | 94 |
+| | New | 1412 | 176,463 | 17,870 | 15.0 / 36.1 | 7.3 / 26.0 | 0; 0 | 104 | 3,436 | 0 | 0 | 3 |
+| | Old | 1413 | 176,114 | 18,161 | 14.1 / 29.6 | 6.8 / 17.5 | 0; 0 | 216 | 3,213 | 286 | 0 | 11 |
+| | New | 1413 | 176,018 | 17,933 | 14.6 / 34.0 | 6.8 / 24.2 | 0; 0 | 429 | 3,421 | 0 | 0 | 5 |
+| `fleet-rate`, 8 shards | Old | 1411 | 78,463 | 10,566 | 16.3 / 59.6 | 7.8 / 39.7 | 0; 2 | 243 | 833 | 94 | 1 | 529 |
+| | New | 1411 | 78,405 | 12,239 | 11.1 / 21.6 | 4.8 / 11.4 | 0; 0 | 499 | 829 | 0 | 0 | 245 |
+| | Old | 1412 | 78,530 | 12,882 | 11.2 / 19.1 | 4.6 / 10.4 | 0; 0 | 1,905 | 799 | 109 | 0 | 94 |
+| | New | 1412 | 78,483 | 13,934 | 10.4 / 20.7 | 4.4 / 10.4 | 0; 0 | 1,905 | 830 | 0 | 0 | 3 |
+| | Old | 1413 | 78,300 | 13,562 | 11.0 / 17.9 | 4.4 / 9.2 | 0; 0 | 1,905 | 824 | 97 | 0 | 11 |
+| | New | 1413 | 78,254 | 13,582 | 10.5 / 20.9 | 4.5 / 10.4 | 0; 0 | 1,905 | 833 | 0 | 0 | 5 |
 
 - **Leadership does not settle at `fleet-rate`.** The new release transferred 89 to 217 leaderships in the measured time, and 13 nodes led in the time table's run, where concentrated cells would have about seven.
   Without flushes it transferred 0 to 12. What triggers the transfers was not traced.
-- **The new release did not compact at `fleet-rate`,** while the old one compacted over 320 MiB. Both flushed equally. So the ratio omits whatever the new one compacts later.
-- **Two of its three runs had failed calls outside the measured time.** In each, the first was a range delete whose default cutoff was not fixed within 250 ms, about when the warm-up began.
-  The other five errors were not recorded. The old release had none.
+- **The new release compacted once in its nine runs with flushes,** while the old one compacted 268 to 660 MiB in each. Both flushed equally. So the ratios omit whatever the new one compacts later.
+- **Two of its three runs of `fleet-rate` had failed calls outside the measured time.** In each, the first was a range delete whose default cutoff was not fixed within 250 ms, about when the warm-up began.
+  The other five errors were not recorded. The old release had two failed calls in one run with 8 shards, the first of the same kind, while the host was busy.
 - Without flushes the ranges overlap. The old release's best run is the one in which the host delayed it least, and that round's ratio is 0.98.
+- **The host's wait favors the new release.** It was higher for the old one in five of six rounds. In the second machine's calmest round, with seed 1413, the ratios are 0.99 at `fleet-peak` and 1.00 with 8 shards.
+- At `fleet-peak` the checker kept only 5 to 429 tenants, so those runs are weak evidence of correctness.
 
 ## The time table of 20 local nodes
 
