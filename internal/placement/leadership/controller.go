@@ -18,11 +18,15 @@ import (
 
 // These are utilizations of a node, in ascending order. The gaps between them are the controller's hysteresis.
 const (
-	// roomUtilization bounds the predicted utilization of a new primary, and of a node that takes a leadership from a less busy one.
+	// candidateUtilization bounds the predicted utilization of a new primary.
+	candidateUtilization = 0.3
+	// maxPrimaryUtilization makes a primary resign. At five times the requests it would reach fullUtilization.
+	maxPrimaryUtilization = 0.4
+	// roomUtilization bounds the predicted utilization of a node that takes a leadership from a less busy one.
 	roomUtilization = 0.6
 	// surgeUtilization is that from which a node needs all of its cell's capacity.
 	surgeUtilization = 0.65
-	// highUtilization makes a primary resign, and another node shed to much less busy peers.
+	// highUtilization makes a node shed to much less busy peers.
 	highUtilization = 0.75
 	// burstUtilization is that of a sample which counts as a burst at any request rate.
 	burstUtilization = 0.85
@@ -177,7 +181,7 @@ func (controller *Controller) Update(now time.Duration, view View) (hasChanged b
 	controller.updateStarvation(view, elapsed)
 	switch own, primary := view.GetNode(view.NodeID), view.findPrimary(cell); {
 	case primary.ID == own.ID:
-		if controller.burstScore >= maxBurstScore || own.Utilization > highUtilization || controller.isRepairing {
+		if controller.burstScore >= maxBurstScore || own.Utilization > maxPrimaryUtilization || controller.isRepairing {
 			controller.report.Claim = 0
 		}
 	case primary.ID != 0:
@@ -253,7 +257,7 @@ func (controller *Controller) findCandidate(view View) identity.NodeID {
 	if getShare(candidate) < 0.5/float64(len(members)) { // Its utilization says little about the cost of leading.
 		reference = slices.MaxFunc(members, func(left, right Node) int { return cmp.Compare(getShare(left), getShare(right)) })
 	}
-	if reference.Utilization/math.Pow(getShare(reference), loadElasticity) > roomUtilization {
+	if reference.Utilization/math.Pow(getShare(reference), loadElasticity) > candidateUtilization {
 		controller.roomTime = controller.updateTime
 	}
 	holdTime := minHoldTime

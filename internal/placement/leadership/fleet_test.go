@@ -10,6 +10,9 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
+// primaryLoadFactor is a load at which a primary has room for five times its requests. At the normal load it has not.
+const primaryLoadFactor = 0.2
+
 // newSettledModel returns a model that has been idle, and then under loadFactor for a minute.
 func newSettledModel(nodeCount, shardsPerNode int, stolenShares [][]float64, loadFactor float64) *model {
 	model := newModel(nodeCount, shardsPerNode, stolenShares)
@@ -20,7 +23,7 @@ func newSettledModel(nodeCount, shardsPerNode int, stolenShares [][]float64, loa
 
 func TestFleetWithRecordedStealIsStableFromIdleToOverload(t *testing.T) {
 	for _, test := range []struct{ loadFactor, maxTransferRate, minConcentratedShare float64 }{
-		{0, 0, 0}, {0.1, 5, 0.99}, {1, 5, 0.85}, {2.1, 10, 0}, {5, 30, 0}, {10, 0, 0},
+		{0, 0, 0}, {0.1, 5, 0.99}, {primaryLoadFactor, 5, 0.85}, {1, 5, 0}, {2.1, 10, 0}, {5, 30, 0}, {10, 0, 0},
 	} {
 		t.Run(fmt.Sprint(test.loadFactor), func(t *testing.T) {
 			t.Parallel()
@@ -53,21 +56,29 @@ func (model *model) getPrimary(cellMember identity.NodeID) *modelNode {
 
 func TestBurstSpreadsEachCellWithinASecond(t *testing.T) {
 	for _, shardsPerNode := range []int{8, 75} {
-		model := newSettledModel(30, shardsPerNode, nil, 1)
+		model := newSettledModel(30, shardsPerNode, nil, primaryLoadFactor)
 		assert.Equal(t, 1.0, model.getHighestShare())
-		model.measure(5, time.Second)
-		assert.Less(t, model.getHighestShare(), 0.45)
-		assert.Zero(t, model.measure(5, 10*time.Second).saturatedShare)
-		model.measure(1, time.Minute)
+		model.measure(5, time.Second) // This is 25 times the previous load.
+		assert.Less(t, model.getHighestShare(), 0.5)
+		assert.Less(t, model.measure(5, 10*time.Second).saturatedShare, 0.001)
+		model.measure(primaryLoadFactor, time.Minute)
 		assert.Equal(t, 1.0, model.getHighestShare())
 	}
 }
 
+func TestCellIsSpreadUnlessItsPrimaryHasRoomForFiveTimesItsLoad(t *testing.T) {
+	model := newSettledModel(30, 8, nil, primaryLoadFactor)
+	burst := model.measure(5*primaryLoadFactor, time.Minute)
+	assert.Zero(t, burst.saturatedShare)
+	assert.Less(t, model.getHighestShare(), 0.45)
+	assert.Zero(t, model.measure(1, 20*time.Minute).concentratedShare)
+}
+
 func TestRecurringBurstsKeepTheCellsSpread(t *testing.T) {
-	model := newSettledModel(30, 8, nil, 1)
+	model := newSettledModel(30, 8, nil, primaryLoadFactor)
 	for index := range 10 {
 		burst := model.measure(5, 5*time.Second)
-		model.measure(1, 55*time.Second)
+		model.measure(primaryLoadFactor, 55*time.Second)
 		assert.Equal(t, index < 3, burst.concentratedShare > 0, "burst %d", index)
 	}
 }
@@ -95,14 +106,14 @@ func TestIdleShardsLeaveOnlyANodeWithoutCapacity(t *testing.T) {
 }
 
 func TestDrainedPrimaryKeepsItsShardsInTheCellAndGetsNoneBack(t *testing.T) {
-	model := newSettledModel(30, 8, nil, 1)
+	model := newSettledModel(30, 8, nil, primaryLoadFactor)
 	primary := model.getPrimary(1)
 	shardCount := len(primary.shards)
 	primary.Capacity = 0
-	model.measure(1, 15*time.Second)
+	model.measure(primaryLoadFactor, 15*time.Second)
 	assert.Len(t, model.getPrimary(1).shards, shardCount)
 	primary.Capacity = 4
-	assert.Zero(t, model.measure(1, time.Minute).transferRate)
+	assert.Zero(t, model.measure(primaryLoadFactor, time.Minute).transferRate)
 }
 
 func TestNodeGetsNoLeadershipWhileItCatchesUp(t *testing.T) {
