@@ -1,5 +1,7 @@
 # One leadership controller, and a primary per cell
 
+The figures are from before [a primary needed room for five times its load](room-for-a-burst.md).
+
 ## Problem
 
 Three faults of the [leader shares](leader-share.md) showed on 120 machines and on 960 nodes:

@@ -1,8 +1,81 @@
 # Results of 0.9.0
 
+The points had their definitions of that time: `saturated` had 1,024 calls in flight, and the fleet points never flushed.
+
+## Method
+
+Releases 0.9.0 (at 838415a0) and 0.5.0 (0e3393e) alternated for three rounds on a virtual machine that ran nothing else: 32 AMD EPYC vCPUs
+shared by servers and generator, loopback, no TLS, and **one** virtual disk. Each round ran these points in order:
+
+```sh
+go build -o bin/ ./cmd/tidemark ./benchmarks/measure
+bin/measure POINT --servers EXECUTABLE --seed 9301 --preload 1s --warm-up 4s --duration 6s    # durations from the table
+```
+
+| [Point](../docs/measuring.md#operating-points) | Nodes | Load | Preload + warm-up + duration, s |
+|---|---|---|---|
+| `saturated` | 5 | 1,024 calls in flight | 1 + 4 + 6 |
+| `light` | 5 | 10,000 rows/s | 1 + 8 + 8 |
+| `bursts` | 5 | 40,000 rows/s, and 200,000 for 1 s in 10 | 2 + 8 + 10 |
+| `fleet-rate` | 20 | 78,000 rows/s | 4 + 15 + 12 |
+| `fleet-peak` | 9 | 176,000 rows/s | 4 + 10 + 10 |
+
+- **The runs are shorter than the points' defaults,** and the data fits in memory.
+- 0.5.0 runs [the current generator](../docs/measuring.md#comparisons) with its own client.
+- The vCPUs waited for the host 5, 14 and 57 s in the rounds of 0.5.0, and 30, 2 and 10 s in those of 0.9.0. A round used about 1,600 CPU seconds.
+
+## Results
+
+Cells are medians of three runs, with ranges in brackets. No call failed, and the checker found no violation.
+
+| Point | Version | Rows/s per core | Write p50; p99, ms | Read p50; p99, ms |
+|---|---|---|---|---|
+| `fleet-rate` | 0.9.0 | 13,910 (13,560-15,090) | 11.0; 17.7 (17.7-18.3) | 4.4; 8.7 (8.5-9.0) |
+| | 0.5.0 | 10,840 (10,400-10,910) | 11.8; 30.0 (30.0-36.9) | 5.5; 13.1 (12.4-17.0) |
+| `fleet-peak` | 0.9.0 | 21,300 (20,130-21,430) | 13.4; 26.1 (24.3-37.4) | 6.3; 15.0 (14.0-23.4) |
+| | 0.5.0 | 20,350 (19,540-20,980) | 18.2; 47.4 (46.9-55.3) | 8.6; 36.1 (34.1-38.7) |
+| `bursts` | 0.9.0 | 24,800 (23,260-25,030) | 10.1; 27.1 (24.3-41.5) | 4.4; 18.6 (14.4-31.0) |
+| | 0.5.0 | 23,800 (22,630-25,770) | 12.7; 38.4 (34.6-68.6) | 4.9; 31.0 (27.5-50.2) |
+| `light` | 0.9.0 | 7,440 (7,090-7,800) | 3.3; 7.1 (6.0-7.2) | 1.2; 2.3 (2.3-2.5) |
+| | 0.5.0 | 10,280 (9,190-11,020) | 7.2; 13.8 (13.7-14.2) | 2.1; 3.8 (3.6-4.1) |
+| `saturated` | 0.9.0 | 29,400 (28,190-29,990) | 9.0; 17.2 (16.9-17.5) | 4.3; 8.4 (8.3-8.5) |
+| | 0.5.0 | 27,510 (25,280-28,730) | 12.0; 25.3 (24.1-33.0) | 5.3; 15.2 (14.7-20.0) |
+
+`saturated` stores 144,000 rows/s (140,000-145,000), against 109,000 (108,000-115,000). Rows/s per core differ beyond their ranges only at
+`fleet-rate` and at **`light`, which is 28% worse**. The runs had no backup or feed, which [do cost CPU](../docs/performance-fleet.md#120-servers).
+
+Steady `peak` (five nodes, 250,000 rows/s) has only [**two single runs**](steady-peak.md#what-remains) of an earlier 0.8.0 build, without a baseline:
+
+| Warm-up + duration, s | Rows/s per core | Write / read p99, ms |
+|---|---|---|
+| 120 + 60 | 30,850 | 46 / 10.9 |
+| 95 + 35, on a contended host | 22,730 | 67 / 24 |
+
+## Targets
+
+Ratios are rows/s per core over 0.5.0, unless they name PostgreSQL. Pairs are write / read p99 in ms, judged by medians.
+
+| Point | CPU target | Result | Latency target | Result |
+|---|---|---|---|---|
+| `fleet-rate` | 1.8 times | Missed: 1.28 | 20 / 8 | Writes met, reads missed |
+| `fleet-peak` | 27,000 | Missed | 25 / 10 | Missed |
+| `peak` | 1.35 times | Missed [earlier](past-performance-runs.md#later-853ecdd-against-050): 0.88 | 25 / 10 | Missed |
+| `bursts` | None | | 25 / 10 | Missed |
+| `light` | Twice PostgreSQL | Met [on another machine](../docs/performance.md#postgresql) | 7 / 2 | Missed |
+
+`fleet-peak` met its limit of four cores per node, with a mean of 0.92. Saturated nodes should use their cores: missed, as five nodes used 4.9 of
+the 32 shared vCPUs. These runs did not measure the other targets:
+
+| Load | Target | Other runs |
+|---|---|---|
+| 12 saturated shapes, 200 clients | 4 times PostgreSQL, none below 2 | [Missed](../docs/performance.md#postgresql) |
+| Many small range deletes on a few channels | Twice PostgreSQL, with no worse read p99 | CPU missed, reads met |
+| [Separate machines](../docs/performance-fleet.md) | 1.5 times; reads within three round trips, writes within 6 ms more (42 / 36) | Latency missed |
+| Mutual TLS | Costs at most 15% | |
+
 ## Missed speed targets
 
-This release does not change the pacing or the replication of 0.8.0. [The manual](../docs/performance.md#targets) has the figures.
+This release does not change the pacing or the replication of 0.8.0.
 
 | Target | Cause | Other designs that were measured |
 |---|---|---|

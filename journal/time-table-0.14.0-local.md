@@ -2,6 +2,8 @@
 
 **At `fleet-rate` as defined, 0.14.0 is no cheaper than 0.13.0, and its p99 is worse in every run.** The other points gain 5 to 19% in rows per core, with overlapping ranges.
 
+These runs had primaries at the main job's rate. [The present default](room-for-a-burst.md) has none there.
+
 ## Method
 
 "New" is `9b39f013`, and "old" is `a886ffa1`. They alternated, three times each, on a virtual machine that ran nothing else: 32 cores of an AMD EPYC, whose host had other tenants.

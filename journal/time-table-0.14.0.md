@@ -1,5 +1,7 @@
 # Where the time goes in release 0.14.0
 
+These runs had primaries at the main job's rate. [They led to a new default](room-for-a-burst.md), whose entry has its figures.
+
 ## Question
 
 With the new defaults for pacing, hedging and leadership together, on separate machines: what are the rows per second and core, and the p50 and p99,
@@ -168,6 +170,6 @@ These runs do not measure session reads, failures, the cost of cross-shard messa
 2. **Flushes of 75 small shards per node** cost 22 to 28 µs per row in both releases. On a primary they raise the read p99 from 33 to 54 ms, also on quiet hosts, while that of 0.13.0 stays at 24.
    Threads wait for a core twice as much then; the mechanism was not traced.
 3. **A primary has no room for a fivefold burst, or for a host that takes half of its time.** Its loop is 55% busy at the steady rate. It serves a seventh of all requests, and a handover moves about 225 shards.
-   The designed fallback, a primary only with room for five times its load, would leave these machines without any. That comparison is the next run to make.
+   The designed fallback, a primary only with room for five times its load, would leave these machines without any.
 4. **Two round trips and their ticks.** Bare, a read through a leader already takes 2.6 echoes at the median, and a commit 2.5.
 5. **Cross-shard writes** wait for [two batches](cross-shard-cost.md), so that stage takes 1.7 to 1.8 times as long as before.

@@ -83,6 +83,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A voter that reaches no other voter of a shard uses no relay](cut-off-voter-never-relays.md) | fixed |
 | [Cutoffs wait behind the large multi-gets of their connection](cutoff-behind-large-reads.md) | fixed |
 | [Cutoffs waited behind the large writes of their connection](cutoff-behind-writes.md) | fixed |
+| [A few default cutoffs time out when a heavy load changes](cutoff-timeouts-after-a-preload.md) | open |
 | [One damaged byte in a node's log returns every erased receipt to `committed`](damaged-log-reverts-receipts.md) | open |
 | [A damaged replica made an earlier recovery replace a later one](damaged-replica-changes-history.md) | fixed |
 | [One span without a base prevented the restore of the cluster](dead-shard-blocks-cluster-restore.md) | fixed |
