@@ -76,7 +76,7 @@ func (replica *Replica) FlushBeforeSplit(maxBufferBytes int64, done func()) {
 	var continueFlush func()
 	continueFlush = func() {
 		isOver := loop.GetMonotonicTime() >= deadline || checkpointCount == maxSplitCheckpointCount && !replica.IsCheckpointing()
-		if replica.leadership == nil || isOver || replica.machine.GetTree().GetStats().BufferBytes <= maxBufferBytes {
+		if replica.leadership == nil || isOver || replica.machine.GetTree().GetBufferBytes() <= maxBufferBytes {
 			done()
 			return
 		}

@@ -71,8 +71,7 @@ func TestCallFailsAfterStop(t *testing.T) {
 
 func TestBlockedClassDelaysNoOther(t *testing.T) {
 	const taskCount = 1000
-	executor := NewExecutor()
-	defer executor.Close()
+	executor := startExecutor(t)
 	release, results := make(chan struct{}), make(chan env.TaskClass, taskCount+1)
 	for range taskCount {
 		executor.Submit(env.TaskBackground, func() {

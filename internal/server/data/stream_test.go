@@ -43,7 +43,10 @@ func startGRPCServer(t testing.TB, budgetBytes int64, serve serveFunc, options .
 	server.RegisterService(serve, stagetrace.NewRecorder(server.Loop))
 	server.scheduler.cycle.Delay = nil // Its refusals depend on the speed of the machine. runModel tests them in virtual time.
 	// Each test covers both threadings of the framed connections, and the changes between them.
-	executor := osenv.NewExecutor()
+	executor, err := osenv.NewExecutor()
+	if err != nil {
+		t.Fatal(err)
+	}
 	t.Cleanup(executor.Close)
 	server.WrapExecutor(executor)
 	server.stages.shouldDelegate = func([]*framedConnection) bool { return rand.N(3) > 0 }

@@ -58,7 +58,7 @@ func (scheduler *Scheduler) flushLargestBuffers(excessBytes int64) {
 	var candidates []candidate
 	runningCount := 0
 	for local := range scheduler.Replicas.ListRunningShards() {
-		bufferBytes := local.Replica.GetMachine().GetTree().GetStats().BufferBytes
+		bufferBytes := local.Replica.GetMachine().GetTree().GetBufferBytes()
 		if local.Replica.IsCheckpointing() {
 			excessBytes -= bufferBytes
 			runningCount++
