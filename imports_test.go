@@ -37,7 +37,7 @@ var layers = [][]string{
 	{"internal/table", "internal/framed", "internal/rowblock"},
 	{"internal/recipient", "internal/bootstrap", "internal/replica/raft", "internal/stagetrace"},
 	{"api", "internal/watermark", "internal/tombstone", "internal/env/statefile"},
-	{"tuple", "internal/checker", "internal/env", "internal/hlc", "internal/keyspan", "internal/identity", "internal/dirlock", "internal/tcpdial", "internal/prefetch", "internal/membudget", "internal/bufferpool", "internal/version", "internal/knownbug", "internal/virtualtime", "internal/limiter", "internal/plural"},
+	{"tuple", "internal/checker", "internal/env", "internal/hlc", "internal/keyspan", "internal/identity", "internal/dirlock", "internal/tcpdial", "internal/prefetch", "internal/membudget", "internal/bufferpool", "internal/version", "internal/knownbug", "internal/virtualtime", "internal/limiter", "internal/plural", "internal/zone"},
 }
 
 func isWithin(path, tree string) bool { return path == tree || strings.HasPrefix(path, tree+"/") }

@@ -40,6 +40,16 @@ func TestSystemdUnitHasNoStartLimit(t *testing.T) {
 	require.Contains(t, unitSection, "\nStartLimitIntervalSec=0\n")
 }
 
+func TestSystemdTemplateDiffersOnlyInItsInstance(t *testing.T) {
+	unit, err := os.ReadFile("packaging/tidemark.service")
+	require.NoError(t, err)
+	template, err := os.ReadFile("packaging/tidemark@.service")
+	require.NoError(t, err)
+	_, actual, _ := strings.Cut(string(template), "\n")
+	require.Equal(t, strings.NewReplacer("storage node\n", "storage node %i\n", "tidemark.yaml", "%i.yaml --machine %H",
+		"StateDirectory=tidemark\n", "StateDirectory=tidemark-%i\n").Replace(string(unit)), actual)
+}
+
 func TestReleaseNumberIsTheSameEverywhere(t *testing.T) {
 	for path, prefix := range map[string]string{
 		"CHANGELOG.md": "## ", "docs/upgrades.md": "| ", "clients/python/pyproject.toml": `version = "`,

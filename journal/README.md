@@ -162,6 +162,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [The directory's change feed](change-feed.md)
 - [Copysets, and how shards reach them](copyset-placement.md)
 - [Cells: two prompt peers, and many receivers of a repair](cell-placement.md)
+- [Regions, zones and machines](failure-domains.md)
 - [Serving while a minority of the disks is full](full-minority.md)
 - [One allocator for disk space](disk-allocator.md)
 - [Export, count and verify at any size](bulk-reads.md)

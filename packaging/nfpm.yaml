@@ -14,6 +14,7 @@ contents:
   - {src: "${STAGE}/completion/tidemark.zsh", dst: /usr/share/zsh/vendor-completions/_tidemark, expand: true}
   - {src: "${STAGE}/completion/tidemark.fish", dst: /usr/share/fish/vendor_completions.d/tidemark.fish, expand: true}
   - {src: packaging/tidemark.service, dst: /lib/systemd/system/tidemark.service}
+  - {src: packaging/tidemark@.service, dst: /lib/systemd/system/tidemark@.service}
   - {src: packaging/tidemark.yaml, dst: /etc/tidemark/tidemark.yaml, type: config|noreplace}
   - {src: packaging/alerts.yaml, dst: /usr/share/tidemark/alerts.yaml}
   - {src: packaging/dashboard.json, dst: /usr/share/tidemark/dashboard.json}

@@ -9,7 +9,7 @@ listen: 127.0.0.1:7420
 # Required for any other listen address: the directory of ca.crt, node.crt and node.key.
 # certs-dir: /etc/tidemark/certs
 
-# zone: rack-1
+# zone: eu-west/a
 # memory: 32GiB
 # history: 4h
 # erasure-deadline: 24h

@@ -110,8 +110,10 @@ type NodeStatus struct {
 	// The change feeds that the node serves, and the age of the oldest resolved timestamp of those without an end.
 	FeedCount          uint32 `protobuf:"varint,60,opt,name=feed_count,json=feedCount,proto3" json:"feed_count,omitempty"`
 	FeedLagNanoseconds uint64 `protobuf:"varint,61,opt,name=feed_lag_nanoseconds,json=feedLagNanoseconds,proto3" json:"feed_lag_nanoseconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Equal on the nodes of one machine until it reboots. Zero on a node with a machine label or a loopback address.
+	MachineBootId uint64 `protobuf:"fixed64,130,opt,name=machine_boot_id,json=machineBootId,proto3" json:"machine_boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -308,6 +310,13 @@ func (x *NodeStatus) GetFeedCount() uint32 {
 func (x *NodeStatus) GetFeedLagNanoseconds() uint64 {
 	if x != nil {
 		return x.FeedLagNanoseconds
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMachineBootId() uint64 {
+	if x != nil {
+		return x.MachineBootId
 	}
 	return 0
 }
@@ -1798,7 +1807,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x1aapi/tidemarkpb/admin.proto\x12\vtidemark.v1\x1a\x1capi/tidemarkpb/backups.proto\x1a\x17api/tidemarkpb/kv.proto\"f\n" +
 	"\x14GetNodeStatusRequest\x12)\n" +
 	"\x10include_replicas\x18\x01 \x01(\bR\x0fincludeReplicas\x12#\n" +
-	"\romit_counters\x18\x02 \x01(\bR\fomitCounters\"\xc4\a\n" +
+	"\romit_counters\x18\x02 \x01(\bR\fomitCounters\"\xed\a\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
@@ -1828,7 +1837,8 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x0elost_shard_ids\x18) \x03(\x04R\flostShardIds\x12\x1d\n" +
 	"\n" +
 	"feed_count\x18< \x01(\rR\tfeedCount\x120\n" +
-	"\x14feed_lag_nanoseconds\x18= \x01(\x04R\x12feedLagNanoseconds\x1a;\n" +
+	"\x14feed_lag_nanoseconds\x18= \x01(\x04R\x12feedLagNanoseconds\x12'\n" +
+	"\x0fmachine_boot_id\x18\x82\x01 \x01(\x06R\rmachineBootId\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01J\x04\b(\x10)\"\xce\x04\n" +

@@ -104,6 +104,14 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MachineBootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MachineBootId))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.FeedLagNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedLagNanoseconds))
 		i--
@@ -1776,6 +1784,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.FeedLagNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedLagNanoseconds))
 	}
+	if m.MachineBootId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3096,6 +3107,16 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineBootId", wireType)
+			}
+			m.MachineBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MachineBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7365,6 +7386,16 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineBootId", wireType)
+			}
+			m.MachineBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MachineBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1034,6 +1034,148 @@ func (x *TransferLeaderRequest) GetFence() *Fence {
 	return nil
 }
 
+type GetLeaderZonesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLeaderZonesRequest) Reset() {
+	*x = GetLeaderZonesRequest{}
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLeaderZonesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLeaderZonesRequest) ProtoMessage() {}
+
+func (x *GetLeaderZonesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLeaderZonesRequest.ProtoReflect.Descriptor instead.
+func (*GetLeaderZonesRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_fleet_proto_rawDescGZIP(), []int{16}
+}
+
+type SetLeaderZonesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each must contain an active node. Without any, every node leads.
+	Zones         []string `protobuf:"bytes,1,rep,name=zones,proto3" json:"zones,omitempty"`
+	Fence         *Fence   `protobuf:"bytes,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLeaderZonesRequest) Reset() {
+	*x = SetLeaderZonesRequest{}
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLeaderZonesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLeaderZonesRequest) ProtoMessage() {}
+
+func (x *SetLeaderZonesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLeaderZonesRequest.ProtoReflect.Descriptor instead.
+func (*SetLeaderZonesRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_fleet_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SetLeaderZonesRequest) GetZones() []string {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *SetLeaderZonesRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+type LeaderZones struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Zones []string               `protobuf:"bytes,1,rep,name=zones,proto3" json:"zones,omitempty"`
+	// As in ListNodesResponse.
+	IsUnconfirmed bool `protobuf:"varint,2,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderZones) Reset() {
+	*x = LeaderZones{}
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderZones) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderZones) ProtoMessage() {}
+
+func (x *LeaderZones) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderZones.ProtoReflect.Descriptor instead.
+func (*LeaderZones) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_fleet_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LeaderZones) GetZones() []string {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *LeaderZones) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
 var File_api_tidemarkpb_fleet_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_fleet_proto_rawDesc = "" +
@@ -1105,12 +1247,19 @@ const file_api_tidemarkpb_fleet_proto_rawDesc = "" +
 	"\x15TransferLeaderRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12(\n" +
-	"\x05fence\x18\x03 \x01(\v2\x12.tidemark.v1.FenceR\x05fence*{\n" +
+	"\x05fence\x18\x03 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"\x17\n" +
+	"\x15GetLeaderZonesRequest\"W\n" +
+	"\x15SetLeaderZonesRequest\x12\x14\n" +
+	"\x05zones\x18\x01 \x03(\tR\x05zones\x12(\n" +
+	"\x05fence\x18\x02 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"J\n" +
+	"\vLeaderZones\x12\x14\n" +
+	"\x05zones\x18\x01 \x03(\tR\x05zones\x12%\n" +
+	"\x0eis_unconfirmed\x18\x02 \x01(\bR\risUnconfirmed*{\n" +
 	"\tNodeState\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x1e\n" +
 	"\x1aNODE_STATE_DECOMMISSIONING\x10\x01\x12\x1d\n" +
 	"\x19NODE_STATE_DECOMMISSIONED\x10\x02\x12\x18\n" +
-	"\x14NODE_STATE_DESTROYED\x10\x032\xc2\x05\n" +
+	"\x14NODE_STATE_DESTROYED\x10\x032\xe7\x06\n" +
 	"\x05Fleet\x12O\n" +
 	"\tListNodes\x12\x1d.tidemark.v1.ListNodesRequest\x1a\x1e.tidemark.v1.ListNodesResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\tDrainNode\x12\x1d.tidemark.v1.DrainNodeRequest\x1a\x1a.tidemark.v1.FleetResponse\x12L\n" +
@@ -1123,7 +1272,9 @@ const file_api_tidemarkpb_fleet_proto_rawDesc = "" +
 	"MergeShard\x12\x1e.tidemark.v1.MergeShardRequest\x1a\x1f.tidemark.v1.MergeShardResponse\x12G\n" +
 	"\bPreSplit\x12\x1c.tidemark.v1.PreSplitRequest\x1a\x1d.tidemark.v1.PreSplitResponse\x12J\n" +
 	"\vMoveReplica\x12\x1f.tidemark.v1.MoveReplicaRequest\x1a\x1a.tidemark.v1.FleetResponse\x12P\n" +
-	"\x0eTransferLeader\x12\".tidemark.v1.TransferLeaderRequest\x1a\x1a.tidemark.v1.FleetResponseB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
+	"\x0eTransferLeader\x12\".tidemark.v1.TransferLeaderRequest\x1a\x1a.tidemark.v1.FleetResponse\x12S\n" +
+	"\x0eGetLeaderZones\x12\".tidemark.v1.GetLeaderZonesRequest\x1a\x18.tidemark.v1.LeaderZones\"\x03\x90\x02\x01\x12N\n" +
+	"\x0eSetLeaderZones\x12\".tidemark.v1.SetLeaderZonesRequest\x1a\x18.tidemark.v1.LeaderZonesB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
 
 var (
 	file_api_tidemarkpb_fleet_proto_rawDescOnce sync.Once
@@ -1138,7 +1289,7 @@ func file_api_tidemarkpb_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tidemarkpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_tidemarkpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_tidemarkpb_fleet_proto_goTypes = []any{
 	(NodeState)(0),                // 0: tidemark.v1.NodeState
 	(*FleetResponse)(nil),         // 1: tidemark.v1.FleetResponse
@@ -1157,44 +1308,52 @@ var file_api_tidemarkpb_fleet_proto_goTypes = []any{
 	(*PreSplitResponse)(nil),      // 14: tidemark.v1.PreSplitResponse
 	(*MoveReplicaRequest)(nil),    // 15: tidemark.v1.MoveReplicaRequest
 	(*TransferLeaderRequest)(nil), // 16: tidemark.v1.TransferLeaderRequest
-	(*Fence)(nil),                 // 17: tidemark.v1.Fence
-	(*Route)(nil),                 // 18: tidemark.v1.Route
-	(*ShardDescriptor)(nil),       // 19: tidemark.v1.ShardDescriptor
+	(*GetLeaderZonesRequest)(nil), // 17: tidemark.v1.GetLeaderZonesRequest
+	(*SetLeaderZonesRequest)(nil), // 18: tidemark.v1.SetLeaderZonesRequest
+	(*LeaderZones)(nil),           // 19: tidemark.v1.LeaderZones
+	(*Fence)(nil),                 // 20: tidemark.v1.Fence
+	(*Route)(nil),                 // 21: tidemark.v1.Route
+	(*ShardDescriptor)(nil),       // 22: tidemark.v1.ShardDescriptor
 }
 var file_api_tidemarkpb_fleet_proto_depIdxs = []int32{
 	4,  // 0: tidemark.v1.ListNodesResponse.nodes:type_name -> tidemark.v1.NodeInfo
 	0,  // 1: tidemark.v1.NodeInfo.state:type_name -> tidemark.v1.NodeState
-	17, // 2: tidemark.v1.DrainNodeRequest.fence:type_name -> tidemark.v1.Fence
+	20, // 2: tidemark.v1.DrainNodeRequest.fence:type_name -> tidemark.v1.Fence
 	0,  // 3: tidemark.v1.SetNodeStateRequest.state:type_name -> tidemark.v1.NodeState
-	17, // 4: tidemark.v1.SetNodeStateRequest.fence:type_name -> tidemark.v1.Fence
+	20, // 4: tidemark.v1.SetNodeStateRequest.fence:type_name -> tidemark.v1.Fence
 	9,  // 5: tidemark.v1.ListShardsResponse.shards:type_name -> tidemark.v1.ShardInfo
-	18, // 6: tidemark.v1.ShardInfo.route:type_name -> tidemark.v1.Route
-	19, // 7: tidemark.v1.MergeShardRequest.source:type_name -> tidemark.v1.ShardDescriptor
-	17, // 8: tidemark.v1.MoveReplicaRequest.fence:type_name -> tidemark.v1.Fence
-	17, // 9: tidemark.v1.TransferLeaderRequest.fence:type_name -> tidemark.v1.Fence
-	2,  // 10: tidemark.v1.Fleet.ListNodes:input_type -> tidemark.v1.ListNodesRequest
-	5,  // 11: tidemark.v1.Fleet.DrainNode:input_type -> tidemark.v1.DrainNodeRequest
-	6,  // 12: tidemark.v1.Fleet.SetNodeState:input_type -> tidemark.v1.SetNodeStateRequest
-	7,  // 13: tidemark.v1.Fleet.ListShards:input_type -> tidemark.v1.ListShardsRequest
-	10, // 14: tidemark.v1.Fleet.SplitShard:input_type -> tidemark.v1.SplitShardRequest
-	11, // 15: tidemark.v1.Fleet.MergeShard:input_type -> tidemark.v1.MergeShardRequest
-	13, // 16: tidemark.v1.Fleet.PreSplit:input_type -> tidemark.v1.PreSplitRequest
-	15, // 17: tidemark.v1.Fleet.MoveReplica:input_type -> tidemark.v1.MoveReplicaRequest
-	16, // 18: tidemark.v1.Fleet.TransferLeader:input_type -> tidemark.v1.TransferLeaderRequest
-	3,  // 19: tidemark.v1.Fleet.ListNodes:output_type -> tidemark.v1.ListNodesResponse
-	1,  // 20: tidemark.v1.Fleet.DrainNode:output_type -> tidemark.v1.FleetResponse
-	1,  // 21: tidemark.v1.Fleet.SetNodeState:output_type -> tidemark.v1.FleetResponse
-	8,  // 22: tidemark.v1.Fleet.ListShards:output_type -> tidemark.v1.ListShardsResponse
-	1,  // 23: tidemark.v1.Fleet.SplitShard:output_type -> tidemark.v1.FleetResponse
-	12, // 24: tidemark.v1.Fleet.MergeShard:output_type -> tidemark.v1.MergeShardResponse
-	14, // 25: tidemark.v1.Fleet.PreSplit:output_type -> tidemark.v1.PreSplitResponse
-	1,  // 26: tidemark.v1.Fleet.MoveReplica:output_type -> tidemark.v1.FleetResponse
-	1,  // 27: tidemark.v1.Fleet.TransferLeader:output_type -> tidemark.v1.FleetResponse
-	19, // [19:28] is the sub-list for method output_type
-	10, // [10:19] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	21, // 6: tidemark.v1.ShardInfo.route:type_name -> tidemark.v1.Route
+	22, // 7: tidemark.v1.MergeShardRequest.source:type_name -> tidemark.v1.ShardDescriptor
+	20, // 8: tidemark.v1.MoveReplicaRequest.fence:type_name -> tidemark.v1.Fence
+	20, // 9: tidemark.v1.TransferLeaderRequest.fence:type_name -> tidemark.v1.Fence
+	20, // 10: tidemark.v1.SetLeaderZonesRequest.fence:type_name -> tidemark.v1.Fence
+	2,  // 11: tidemark.v1.Fleet.ListNodes:input_type -> tidemark.v1.ListNodesRequest
+	5,  // 12: tidemark.v1.Fleet.DrainNode:input_type -> tidemark.v1.DrainNodeRequest
+	6,  // 13: tidemark.v1.Fleet.SetNodeState:input_type -> tidemark.v1.SetNodeStateRequest
+	7,  // 14: tidemark.v1.Fleet.ListShards:input_type -> tidemark.v1.ListShardsRequest
+	10, // 15: tidemark.v1.Fleet.SplitShard:input_type -> tidemark.v1.SplitShardRequest
+	11, // 16: tidemark.v1.Fleet.MergeShard:input_type -> tidemark.v1.MergeShardRequest
+	13, // 17: tidemark.v1.Fleet.PreSplit:input_type -> tidemark.v1.PreSplitRequest
+	15, // 18: tidemark.v1.Fleet.MoveReplica:input_type -> tidemark.v1.MoveReplicaRequest
+	16, // 19: tidemark.v1.Fleet.TransferLeader:input_type -> tidemark.v1.TransferLeaderRequest
+	17, // 20: tidemark.v1.Fleet.GetLeaderZones:input_type -> tidemark.v1.GetLeaderZonesRequest
+	18, // 21: tidemark.v1.Fleet.SetLeaderZones:input_type -> tidemark.v1.SetLeaderZonesRequest
+	3,  // 22: tidemark.v1.Fleet.ListNodes:output_type -> tidemark.v1.ListNodesResponse
+	1,  // 23: tidemark.v1.Fleet.DrainNode:output_type -> tidemark.v1.FleetResponse
+	1,  // 24: tidemark.v1.Fleet.SetNodeState:output_type -> tidemark.v1.FleetResponse
+	8,  // 25: tidemark.v1.Fleet.ListShards:output_type -> tidemark.v1.ListShardsResponse
+	1,  // 26: tidemark.v1.Fleet.SplitShard:output_type -> tidemark.v1.FleetResponse
+	12, // 27: tidemark.v1.Fleet.MergeShard:output_type -> tidemark.v1.MergeShardResponse
+	14, // 28: tidemark.v1.Fleet.PreSplit:output_type -> tidemark.v1.PreSplitResponse
+	1,  // 29: tidemark.v1.Fleet.MoveReplica:output_type -> tidemark.v1.FleetResponse
+	1,  // 30: tidemark.v1.Fleet.TransferLeader:output_type -> tidemark.v1.FleetResponse
+	19, // 31: tidemark.v1.Fleet.GetLeaderZones:output_type -> tidemark.v1.LeaderZones
+	19, // 32: tidemark.v1.Fleet.SetLeaderZones:output_type -> tidemark.v1.LeaderZones
+	22, // [22:33] is the sub-list for method output_type
+	11, // [11:22] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_fleet_proto_init() }
@@ -1209,7 +1368,7 @@ func file_api_tidemarkpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_fleet_proto_rawDesc), len(file_api_tidemarkpb_fleet_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,8 @@ const (
 	Fleet_PreSplit_FullMethodName       = "/tidemark.v1.Fleet/PreSplit"
 	Fleet_MoveReplica_FullMethodName    = "/tidemark.v1.Fleet/MoveReplica"
 	Fleet_TransferLeader_FullMethodName = "/tidemark.v1.Fleet/TransferLeader"
+	Fleet_GetLeaderZones_FullMethodName = "/tidemark.v1.Fleet/GetLeaderZones"
+	Fleet_SetLeaderZones_FullMethodName = "/tidemark.v1.Fleet/SetLeaderZones"
 )
 
 // FleetClient is the client API for Fleet service.
@@ -55,6 +57,10 @@ type FleetClient interface {
 	MoveReplica(ctx context.Context, in *MoveReplicaRequest, opts ...grpc.CallOption) (*FleetResponse, error)
 	// TransferLeader returns once the node leads the shard.
 	TransferLeader(ctx context.Context, in *TransferLeaderRequest, opts ...grpc.CallOption) (*FleetResponse, error)
+	// GetLeaderZones also answers while the directory is unavailable.
+	GetLeaderZones(ctx context.Context, in *GetLeaderZonesRequest, opts ...grpc.CallOption) (*LeaderZones, error)
+	// SetLeaderZones names the zones whose nodes should lead. Leaderships move after it returns.
+	SetLeaderZones(ctx context.Context, in *SetLeaderZonesRequest, opts ...grpc.CallOption) (*LeaderZones, error)
 }
 
 type fleetClient struct {
@@ -155,6 +161,26 @@ func (c *fleetClient) TransferLeader(ctx context.Context, in *TransferLeaderRequ
 	return out, nil
 }
 
+func (c *fleetClient) GetLeaderZones(ctx context.Context, in *GetLeaderZonesRequest, opts ...grpc.CallOption) (*LeaderZones, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LeaderZones)
+	err := c.cc.Invoke(ctx, Fleet_GetLeaderZones_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *fleetClient) SetLeaderZones(ctx context.Context, in *SetLeaderZonesRequest, opts ...grpc.CallOption) (*LeaderZones, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LeaderZones)
+	err := c.cc.Invoke(ctx, Fleet_SetLeaderZones_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FleetServer is the server API for Fleet service.
 // All implementations must embed UnimplementedFleetServer
 // for forward compatibility.
@@ -180,6 +206,10 @@ type FleetServer interface {
 	MoveReplica(context.Context, *MoveReplicaRequest) (*FleetResponse, error)
 	// TransferLeader returns once the node leads the shard.
 	TransferLeader(context.Context, *TransferLeaderRequest) (*FleetResponse, error)
+	// GetLeaderZones also answers while the directory is unavailable.
+	GetLeaderZones(context.Context, *GetLeaderZonesRequest) (*LeaderZones, error)
+	// SetLeaderZones names the zones whose nodes should lead. Leaderships move after it returns.
+	SetLeaderZones(context.Context, *SetLeaderZonesRequest) (*LeaderZones, error)
 	mustEmbedUnimplementedFleetServer()
 }
 
@@ -216,6 +246,12 @@ func (UnimplementedFleetServer) MoveReplica(context.Context, *MoveReplicaRequest
 }
 func (UnimplementedFleetServer) TransferLeader(context.Context, *TransferLeaderRequest) (*FleetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TransferLeader not implemented")
+}
+func (UnimplementedFleetServer) GetLeaderZones(context.Context, *GetLeaderZonesRequest) (*LeaderZones, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLeaderZones not implemented")
+}
+func (UnimplementedFleetServer) SetLeaderZones(context.Context, *SetLeaderZonesRequest) (*LeaderZones, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetLeaderZones not implemented")
 }
 func (UnimplementedFleetServer) mustEmbedUnimplementedFleetServer() {}
 func (UnimplementedFleetServer) testEmbeddedByValue()               {}
@@ -400,6 +436,42 @@ func _Fleet_TransferLeader_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Fleet_GetLeaderZones_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetLeaderZonesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FleetServer).GetLeaderZones(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Fleet_GetLeaderZones_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FleetServer).GetLeaderZones(ctx, req.(*GetLeaderZonesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Fleet_SetLeaderZones_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetLeaderZonesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FleetServer).SetLeaderZones(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Fleet_SetLeaderZones_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FleetServer).SetLeaderZones(ctx, req.(*SetLeaderZonesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Fleet_ServiceDesc is the grpc.ServiceDesc for Fleet service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -442,6 +514,14 @@ var Fleet_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TransferLeader",
 			Handler:    _Fleet_TransferLeader_Handler,
+		},
+		{
+			MethodName: "GetLeaderZones",
+			Handler:    _Fleet_GetLeaderZones_Handler,
+		},
+		{
+			MethodName: "SetLeaderZones",
+			Handler:    _Fleet_SetLeaderZones_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

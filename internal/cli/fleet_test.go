@@ -103,3 +103,15 @@ func TestDivideIntegerRange(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, slices.IsSortedFunc(keys, slices.Compare))
 }
+
+func TestLeaderZonesCommand(t *testing.T) {
+	t.Parallel()
+	runner := newCommandRunner(t, localtest.StartCluster(t, local.Options{ZoneCount: 3}))
+	type zoneList struct{ Zones []string }
+	runner.requireExit(exitInvalidInput, "node", "leader-zones", "zone-4")
+	runner.requireExit(exitInvalidInput, "node", "leader-zones", "zone-3", "--clear")
+	runner.requireExit(exitSuccess, "node", "leader-zones", "zone-3")
+	require.Equal(t, []string{"zone-3"}, runJSON[zoneList](runner, "node", "leader-zones").Zones)
+	runner.requireExit(exitSuccess, "node", "leader-zones", "--clear")
+	require.Empty(t, runJSON[zoneList](runner, "node", "leader-zones").Zones)
+}

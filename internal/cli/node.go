@@ -95,7 +95,8 @@ func parseID[T uint32 | uint64](name, text string) (T, error) {
 
 func newNodeCommand(app *app) *cobra.Command {
 	command := &cobra.Command{Use: "node", Short: "List, drain and remove nodes"}
-	command.AddCommand(newNodeListCommand(app), newNodeDrainCommand(app), newNodeDecommissionCommand(app), newNodeDestroyedCommand(app))
+	command.AddCommand(newNodeListCommand(app), newNodeDrainCommand(app), newNodeDecommissionCommand(app), newNodeDestroyedCommand(app),
+		newLeaderZonesCommand(app))
 	return command
 }
 

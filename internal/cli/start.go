@@ -22,6 +22,7 @@ import (
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/server"
 	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/zone"
 )
 
 func init() { registerCommand(groupRun, newStartCommand) }
@@ -94,7 +95,7 @@ func (flags *splitFlags) getKeys(app *app) (keys [][]byte, err error) {
 func newStartCommand(app *app) *cobra.Command {
 	var config server.Config
 	var splits splitFlags
-	var configPath, logFormat string
+	var configPath, machine, logFormat string
 	var logLevel slog.Level
 	command := &cobra.Command{
 		Use:   "start",
@@ -135,6 +136,10 @@ Each flag can also be an environment variable (TIDEMARK_DATA_DIR) or a key of th
 			if err := completeAddresses(&config); err != nil {
 				return err
 			}
+			if strings.Contains(machine, "/") || machine != "" && zone.GetMachine(config.Zone) != "" {
+				return newInputError("--machine is %q and --zone is %q, expected one machine name without a slash", machine, config.Zone)
+			}
+			config.Zone = zone.AppendMachine(config.Zone, machine)
 			if config.DataDirectory == "" {
 				return newInputError("--data-dir is required")
 			}
@@ -162,7 +167,8 @@ Each flag can also be an environment variable (TIDEMARK_DATA_DIR) or a key of th
 	flags.StringVar(&config.ListenAddress, "listen", defaultAddress, "the `host:port` for clients, peers and HTTP")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "the `host:port` at which others reach this node (default: --listen)")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "the addresses of the cluster's first five nodes (required for a new node)")
-	flags.StringVar(&config.Zone, "zone", "", "the node's failure domain, such as a rack or availability zone")
+	flags.StringVar(&config.Zone, "zone", "", "the node's failure domains, the outermost first, such as eu-west/a")
+	flags.StringVar(&machine, "machine", "", "the `name` of the node's machine, if that runs several nodes")
 	flags.Var((*sizeFlag)(&config.MemoryBytes), "memory", "the node's memory budget (default: half of the machine's or container's)")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "permit a non-loopback --listen address without TLS")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")

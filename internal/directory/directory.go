@@ -83,7 +83,8 @@ type Stats struct {
 
 // Directory is one node's agent, and its view of the cluster's metadata.
 type Directory struct {
-	Merges *merge.Service
+	Merges      *merge.Service
+	LeaderZones *LeaderZones
 	// OnClusterRecord, unless it is nil, runs after the node has accepted a cluster record. The simulation's checks use it.
 	OnClusterRecord func(identity.ClusterID, *catalog.Copy)
 
@@ -141,15 +142,16 @@ func Open(options Options) (*Directory, error) {
 	directory.fetcher = &pageFetcher{Directory: directory, retryTimes: map[identity.NodeID]time.Duration{}}
 	directory.pages = &pageServer{Directory: directory, pacer: service.Pacer{Loop: options.Loop}}
 	directory.finder = &routeFinder{Directory: directory, futileRoutes: map[*pb.Route]bool{}}
-	directory.Merges = directory.newMergeService()
+	directory.Merges, directory.LeaderZones = directory.newMergeService(), &LeaderZones{directory: directory}
 	directory.balancer = balancer.New(balancer.Options{
 		Merger: directory.Merges, DisableMerges: options.Tuning.DisableMerges, BusyRequestRate: options.Tuning.BusyRequestRate,
 		GetPhysicalTime: options.Clock.GetPhysicalTime, GetClusterVersion: directory.GetClusterVersion,
 		NodeID: options.NodeID, SplitBytes: options.Tuning.SplitBytes, DisableBalancing: options.Tuning.DisableBalancing,
 		Clock: options.Loop, Liveness: options.Liveness, Store: options.Store, Random: options.Random, Logger: options.Logger,
-		CallAgent: directory.callAgent, IsDedicatedLeader: directory.isDedicatedLeader, Capacity: options.Tuning.Capacity,
-		GetDiskFault: options.Store.Disk.GetDiskFault,
-		GetLayout:    func() placement.Layout { return directory.catalog.GetLayout() },
+		CallAgent: directory.callAgent, Capacity: options.Tuning.Capacity,
+		IsDedicatedLeader: func() bool { return directory.isDedicatedLeader() || directory.LeaderZones.shouldYield() },
+		GetDiskFault:      options.Store.Disk.GetDiskFault,
+		GetLayout:         func() placement.Layout { return directory.catalog.GetLayout() },
 		CallService: func(request *directorypb.ServiceRequest, done func(*directorypb.ServiceResponse)) {
 			directory.callService(request, callTimeout, done)
 		},
@@ -182,6 +184,7 @@ func Open(options Options) (*Directory, error) {
 		return nil, err
 	}
 	directory.ObserveSeed(options.Seed)
+	directory.WatchSetting(leaderZonesSetting, directory.LeaderZones.observeSetting)
 
 	serviceMethod.Handle(options.Endpoint, directory.handleServiceRequest)
 	relayMethod.Handle(options.Endpoint, directory.handleRelayRequest)

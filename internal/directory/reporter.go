@@ -269,6 +269,7 @@ func (directory *Directory) makeNodeSummary(totals *directorypb.NodeSummary) *di
 		CanLead:        options.Liveness.CanLead(options.NodeID), IsDraining: directory.isDraining,
 		IsDegraded: options.Liveness.IsDegraded(options.NodeID), BootId: uint64(options.Transport.GetBootID(options.NodeID)),
 		Capacity: float32(options.Tuning.Capacity), LeaderCapacity: float32(directory.balancer.GetLeaderCapacity()),
+		MachineBootId: directory.GetMachineBootHint(),
 	}
 }
 

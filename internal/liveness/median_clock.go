@@ -32,3 +32,33 @@ func findMedianClock(wallTimes []hlc.Timestamp, ownTime hlc.Timestamp, nodeCount
 	}
 	return 0, false
 }
+
+// listClockPeers returns one peer for each clock other than the node's own. Of the peers on one machine, it prefers one whose
+// clock is known, and then a live one.
+func (monitor *Monitor) listClockPeers() (peers []*peer) {
+	getMachine := monitor.options.GetMachine
+	if getMachine == nil {
+		return monitor.sortedPeers
+	}
+	ownMachine, indexes := getMachine(monitor.options.NodeID), map[string]int{}
+	for _, state := range monitor.sortedPeers {
+		machine := getMachine(state.node)
+		switch index, isListed := indexes[machine]; {
+		case machine == "" || machine != ownMachine && !isListed:
+			indexes[machine], peers = len(peers), append(peers, state)
+		case machine != ownMachine && state.getClockRank() > peers[index].getClockRank():
+			peers[index] = state
+		}
+	}
+	return peers
+}
+
+func (state *peer) getClockRank() (rank int) {
+	if state.wallOrigin != 0 {
+		rank = 2
+	}
+	if state.isLive {
+		rank++
+	}
+	return rank
+}

@@ -128,3 +128,20 @@ func TestRestartedNodeTakesThreeAgreeingClocksOnceTheOtherPeersAreDown(t *testin
 		require.True(t, restarted.options.Clock.HasReference())
 	})
 }
+
+func TestNodesOfOneMachineCountAsOneClock(t *testing.T) {
+	runSeeds(t, 7, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		machines := []string{1: "a", "a", "a", "a", "b", "c", ""}
+		for id, node := range nodes[1:] {
+			node.options.GetMachine = func(id identity.NodeID) string { return machines[id] }
+			if machines[id+1] == "a" {
+				node.process.SetClockOffset(time.Hour)
+			}
+		}
+		world.RunFor(time.Second)
+		for id, node := range nodes[1:] {
+			require.WithinDuration(t, world.GetWallTime(), node.options.Clock.GetReferenceTime().ToTime(), maxOffset, "node %d", id+1)
+			require.Equal(t, machines[id+1] != "a", node.CanLead(identity.NodeID(id+1)), "node %d", id+1)
+		}
+	})
+}

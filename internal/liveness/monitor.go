@@ -58,6 +58,8 @@ type Options struct {
 	GetReadUtilization func() float64
 	// HasReplicas tells a node that is alone in its shards from one that has no shard yet. It may be nil.
 	HasReplicas func() bool
+	// GetMachine returns a name that only the nodes of one machine share, or "". They count as one clock. It may be nil.
+	GetMachine func(identity.NodeID) string
 	// Logger may be nil.
 	Logger *slog.Logger
 	// ReplicationFactor bounds the clocks that a reference needs to a quorum of one shard. Zero means five.
@@ -349,9 +351,9 @@ func (monitor *Monitor) updateClockReference() {
 		monitor.stats.ClockOffset = time.Duration(wallTime - monitor.options.Clock.GetReferenceTime())
 		return
 	}
-	wallTimes := append(monitor.wallTimes[:0], wallTime)
-	clock, nodeCount, maxWrongCount := monitor.options.Clock, 1+len(monitor.peers), cmp.Or(monitor.options.ReplicationFactor/2, maxWrongClockCount)
-	for _, state := range monitor.sortedPeers {
+	wallTimes, peers := append(monitor.wallTimes[:0], wallTime), monitor.listClockPeers()
+	clock, nodeCount, maxWrongCount := monitor.options.Clock, 1+len(peers), cmp.Or(monitor.options.ReplicationFactor/2, maxWrongClockCount)
+	for _, state := range peers {
 		if state.wallOrigin != 0 {
 			wallTimes = append(wallTimes, state.wallOrigin.Add(now))
 		} else if state.isLive && !clock.HasReference() {

@@ -118,6 +118,7 @@ func Start(config Config) (*Node, error) {
 		GetCPUTime:   config.GetCPUTime, GetBusyTime: config.GetBusyTime, GetStolenShare: config.GetStolenShare,
 		GetReadUtilization: config.GetReadUtilization,
 		HasReplicas:        func() bool { return node.Store.HasReplicas() },
+		GetMachine:         func(id identity.NodeID) string { return node.Directory.GetMachine(id) },
 
 		ReplicationFactor: config.Identity.ReplicationFactor,
 	})

@@ -19,6 +19,8 @@ const (
 	marginNodeCount = 64
 	// minMovedShardLoad is a fraction of the mean shard's load.
 	minMovedShardLoad = 0.5
+	// sharedBootPreference scales the gain of a move that puts more voters on one machine, so that it is the last choice.
+	sharedBootPreference = 1e-6
 	// maxSearchCount keeps one plan to a few milliseconds.
 	maxSearchCount = 256
 )
@@ -164,8 +166,12 @@ func (search *moveSearch) visitShards(shards []*plannedShard, target Copyset) {
 		}
 	}
 	meanShardLoad := search.meanLoad[search.dimension] * float64(search.memberCount) / float64(search.replicationFactor*len(search.shards))
+	preference := 1.0
+	if search.countBootPairs(target) > search.countBootPairs(source) {
+		preference = sharedBootPreference
+	}
 	for _, shard := range shards {
-		gain := shard.load.dot(difference) - curvature*shard.load.dot(shard.load)
+		gain := preference * (shard.load.dot(difference) - curvature*shard.load.dot(shard.load))
 		if gain <= search.best.gain || shard.load[search.dimension] < minMovedShardLoad*meanShardLoad || shard.isBusy {
 			continue
 		}

@@ -11,8 +11,11 @@ import (
 
 // Node describes one node.
 type Node struct {
-	ID   identity.NodeID
+	ID identity.NodeID
+	// Zone is a path of package zone.
 	Zone string
+	// MachineBootID is equal on the nodes of one machine, or zero. It guides new placement, and never causes a move.
+	MachineBootID uint64
 	// IsLive is true if the node is reachable now.
 	IsLive bool
 	// IsLeaving is true if its replicas must move: it is being removed, or the repair delay is over.
@@ -126,32 +129,31 @@ type Topology struct {
 	nodesByID map[identity.NodeID]Node
 	// memberCount is the number of nodes that are not leaving.
 	memberCount int
-	zoneCount   int
-	// zoneLimit is the most replicas of one shard in one zone: a minority, unless the zones are too few or too small.
-	zoneLimit int
+	// domains has each node's domains, the outermost first.
+	domains map[identity.NodeID][]*domain
+	// bootIDs has the MachineBootID of each node that shares it.
+	bootIDs map[identity.NodeID]uint64
 }
 
 // NewTopology indexes nodes, which are in ID order.
 func NewTopology(nodes []Node, replicationFactor int) *Topology {
-	topology := &Topology{replicationFactor: replicationFactor, nodes: nodes, nodesByID: make(map[identity.NodeID]Node, len(nodes))}
-	zoneSizes := map[string]int{}
+	topology := &Topology{
+		replicationFactor: replicationFactor, nodes: nodes, nodesByID: make(map[identity.NodeID]Node, len(nodes)),
+		domains: make(map[identity.NodeID][]*domain, len(nodes)), bootIDs: map[identity.NodeID]uint64{},
+	}
+	nodesByBoot := map[uint64]identity.NodeID{}
 	for _, node := range nodes {
 		topology.nodesByID[node.ID] = node
 		if !node.IsLeaving {
 			topology.memberCount++
-			zoneSizes[node.Zone]++
 		}
+		if other := nodesByBoot[node.MachineBootID]; other != 0 && node.MachineBootID != 0 {
+			topology.bootIDs[other], topology.bootIDs[node.ID] = node.MachineBootID, node.MachineBootID
+		}
+		nodesByBoot[node.MachineBootID] = node.ID
 	}
-	topology.zoneCount = len(zoneSizes)
-	for topology.zoneLimit = replicationFactor / 2; ; topology.zoneLimit++ {
-		capacity := 0
-		for _, size := range zoneSizes {
-			capacity += min(size, topology.zoneLimit)
-		}
-		if capacity >= topology.getCopysetSize() {
-			return topology
-		}
-	}
+	topology.indexDomains()
+	return topology
 }
 
 // GetNode returns the node with id. An unknown node is down.
@@ -167,23 +169,6 @@ func (topology *Topology) getCopysetSize() int {
 // a growth can also leave shards that are smaller than a copyset, and only their leaving voters are replaced.
 func (topology *Topology) usesCopysets(voters Copyset) bool {
 	return len(voters) > 1 && len(voters) == topology.replicationFactor
-}
-
-func (topology *Topology) countInZone(copyset Copyset, zone string) int {
-	count := 0
-	for _, member := range copyset {
-		if topology.GetNode(member).Zone == zone {
-			count++
-		}
-	}
-	return count
-}
-
-// ExceedsZoneLimit reports whether one zone holds more members of copyset than it has to.
-func (topology *Topology) ExceedsZoneLimit(copyset Copyset) bool {
-	return slices.ContainsFunc(copyset, func(member identity.NodeID) bool {
-		return topology.countInZone(copyset, topology.GetNode(member).Zone) > topology.zoneLimit
-	})
 }
 
 // canMove reports whether each node of target that is not in voters can receive a replica.

@@ -26,8 +26,8 @@ func updateLayout(topology *Topology, previous Layout) Layout {
 		Topology: topology, Layout: Layout{Cells: slices.Clone(previous.Cells), Links: slices.Clone(previous.Links)},
 		random: rand.New(rand.NewPCG(uint64(len(previous.Links)), 0)),
 	}
-	builder.assignNodes()
-	for builder.separateZones() {
+	newNodes := builder.assignNodes()
+	for builder.separateZones() || builder.separateBoots(newNodes) {
 	}
 	builder.linkCells()
 	builder.updateGuests()
@@ -40,7 +40,7 @@ func (builder *layoutBuilder) isMember(id identity.NodeID) bool {
 }
 
 // assignNodes removes the leaving nodes, and adds each new one to the fullest incomplete cell, if possible without its zone.
-func (builder *layoutBuilder) assignNodes() {
+func (builder *layoutBuilder) assignNodes() (newNodes Copyset) {
 	for index, cell := range builder.Cells {
 		builder.Cells[index] = slices.DeleteFunc(slices.Clone(cell), func(id identity.NodeID) bool { return !builder.isMember(id) })
 	}
@@ -51,7 +51,7 @@ func (builder *layoutBuilder) assignNodes() {
 		}
 		bestIndex, bestScore := len(builder.Cells), -1
 		for index, cell := range builder.Cells {
-			if score := 2*len(cell) - builder.countInZone(cell, node.Zone); len(cell) < cellSize && score > bestScore {
+			if score := 2*len(cell) - min(builder.countSharedDomains(cell, node.ID), len(cell)); len(cell) < cellSize && score > bestScore {
 				bestIndex, bestScore = index, score
 			}
 		}
@@ -59,16 +59,17 @@ func (builder *layoutBuilder) assignNodes() {
 			builder.Cells = append(builder.Cells, nil)
 		}
 		builder.Cells[bestIndex] = builder.Cells[bestIndex].Replace(0, node.ID)
+		newNodes = append(newNodes, node.ID)
 	}
+	return newNodes
 }
 
-// separateZones exchanges nodes between cells so that fewer pairs in a cell share a zone, and reports whether it did.
+// separateZones exchanges nodes between cells so that the pairs in a cell share fewer domains, and reports whether it did.
 func (builder *layoutBuilder) separateZones() (hasChanged bool) {
 	for index := range builder.Cells {
-		cell := builder.Cells[index]
-		for _, member := range slices.Backward(cell) {
-			if builder.countInZone(cell, builder.GetNode(member).Zone) > 1 {
-				hasChanged = builder.zoneCount > 1 && builder.exchangeNode(index, builder.GetNode(member)) || hasChanged
+		for _, member := range slices.Backward(builder.Cells[index]) {
+			if builder.countSharedDomains(builder.Cells[index], member) > 0 && builder.exchangeNode(index, member, builder.countSharedDomains) {
+				hasChanged = true
 				break
 			}
 		}
@@ -76,18 +77,34 @@ func (builder *layoutBuilder) separateZones() (hasChanged bool) {
 	return hasChanged
 }
 
-// exchangeNode searches from the newest nodes, which have the least data.
-func (builder *layoutBuilder) exchangeNode(index int, node Node) bool {
-	rest := builder.Cells[index].Replace(node.ID, 0)
+// separateBoots is separateZones for the new nodes that share a machine's boot with a cell mate. The domains come first.
+func (builder *layoutBuilder) separateBoots(newNodes Copyset) (hasChanged bool) {
+	getCost := func(others Copyset, node identity.NodeID) int {
+		return 2*builder.replicationFactor*builder.countSharedDomains(others, node) + builder.countSharedBoots(others, node)
+	}
+	for index := range builder.Cells {
+		for _, member := range slices.Backward(builder.Cells[index]) {
+			if builder.countSharedBoots(builder.Cells[index], member) > 0 && newNodes.Contains(member) && builder.exchangeNode(index, member, getCost) {
+				hasChanged = true
+				break
+			}
+		}
+	}
+	return hasChanged
+}
+
+// exchangeNode makes the first exchange of node, of the cell with index, that lowers the sum of getCost, and reports whether there
+// is one. It searches from the newest nodes, which have the least data.
+func (builder *layoutBuilder) exchangeNode(index int, node identity.NodeID, getCost func(Copyset, identity.NodeID) int) bool {
+	rest := builder.Cells[index].Replace(node, 0)
+	cost := getCost(rest, node)
 	for otherIndex, other := range slices.Backward(builder.Cells) {
 		for _, id := range slices.Backward(other) {
-			zone := builder.GetNode(id).Zone
-			if otherIndex == index || zone == node.Zone {
+			if otherIndex == index || getCost(rest, id) >= cost { // The other cell finds an exchange that helps only itself.
 				continue
 			}
-			pairCount := builder.countInZone(rest, node.Zone) + builder.countInZone(other, zone) - 1
-			if builder.countInZone(rest, zone)+builder.countInZone(other, node.Zone) < pairCount {
-				builder.Cells[index], builder.Cells[otherIndex] = rest.Replace(0, id), other.Replace(id, node.ID)
+			if otherRest := other.Replace(id, 0); getCost(rest, id)+getCost(otherRest, node) < cost+getCost(otherRest, id) {
+				builder.Cells[index], builder.Cells[otherIndex] = rest.Replace(0, id), otherRest.Replace(0, node)
 				return true
 			}
 		}
@@ -142,20 +159,9 @@ func (builder *layoutBuilder) addLink(index int, neighbors [][]int) bool {
 	return false
 }
 
-// hasZones reports whether some copyset within members keeps the zone limit.
-func (builder *layoutBuilder) hasZones(members Copyset) bool {
-	usableCount := 0
-	for index, member := range members {
-		if builder.countInZone(members[:index], builder.GetNode(member).Zone) < builder.zoneLimit {
-			usableCount++
-		}
-	}
-	return usableCount >= builder.getCopysetSize()
-}
-
 // isComplete reports whether members hold a copyset and a spare node, to which a single replica can move.
 func (builder *layoutBuilder) isComplete(members Copyset) bool {
-	return len(members) >= min(builder.replicationFactor+1, builder.memberCount) && builder.hasZones(members)
+	return len(members) >= min(builder.replicationFactor+1, builder.memberCount) && builder.containsCopyset(members)
 }
 
 // updateGuests removes the guests that a link does not need, and adds those that it does.
@@ -209,9 +215,9 @@ func (builder *layoutBuilder) spreadGuests(guestCounts map[identity.NodeID]int) 
 // guest of few links, and a zone with room. A move waits for an absent guest until it returns or is leaving.
 func (builder *layoutBuilder) selectGuest(members Copyset, guestCounts map[identity.NodeID]int) (best identity.NodeID) {
 	const neededZonePenalty, absencePenalty = 1 << 24, 1 << 16
-	zonePenalty := 1
-	if !builder.hasZones(members) {
-		zonePenalty = neededZonePenalty
+	zonePenalty, counted := 1, members
+	if !builder.containsCopyset(members) {
+		zonePenalty, counted = neededZonePenalty, builder.selectWithinLimits(members)
 	}
 	lowestPenalty := math.MaxInt
 	for _, index := range builder.random.Perm(len(builder.nodes)) {
@@ -220,7 +226,7 @@ func (builder *layoutBuilder) selectGuest(members Copyset, guestCounts map[ident
 			continue
 		}
 		penalty := 2 * guestCounts[node.ID]
-		if builder.countInZone(members, node.Zone) >= builder.zoneLimit {
+		if !builder.hasRoom(counted, node.ID) {
 			penalty += zonePenalty
 		}
 		if !node.CanReceive() {

@@ -232,7 +232,7 @@ func TestConvergesAfterRandomTopologyChanges(t *testing.T) {
 			cluster.runRound()
 		}
 		cluster.settle()
-		cluster.requirePlaced(cluster.getTopology().zoneLimit)
+		cluster.requirePlaced(cluster.getTopology().domains[1][0].limit)
 		require.True(check, cluster.layout.Equal(updateLayout(cluster.getTopology(), cluster.layout)))
 	})
 }

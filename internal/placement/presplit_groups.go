@@ -13,6 +13,8 @@ const (
 	maxAssignmentPassCount = 300
 	// repetitionCost, in replicas, spreads the groups over the copysets, and so a repair over the peers.
 	repetitionCost = 0.01
+	// bootPairCost outweighs any difference of the nodes' numbers of groups.
+	bootPairCost = 1 << 20
 )
 
 // assignGroups returns a copyset for each of groupCount groups. The nodes take turns as the one whose whole cell
@@ -43,7 +45,7 @@ func (planner *planner) assignGroups(groupCount int) []Copyset {
 		}
 		lowestCost := math.Inf(1)
 		for _, index := range candidateLists[group%len(candidateLists)] {
-			cost := repetitionCost * (useCounts[index] + random.Float64())
+			cost := repetitionCost*(useCounts[index]+random.Float64()) + bootPairCost*float64(planner.countBootPairs(planner.copysets[index]))
 			for _, member := range planner.copysets[index] {
 				cost += groupCounts[member]
 			}

@@ -47,7 +47,7 @@ func (topology *Topology) needsRepair(voters Copyset) bool {
 // prefers one that has budget and stays within the threshold. If every copyset needs a node that cannot receive
 // the shard, a voter is replaced outside the copysets.
 func (planner *planner) moveToNearestCopyset(shard *plannedShard) {
-	const immediateBonus = 1000
+	const immediateBonus, bootPairPenalty = 1000, 100
 	var best Copyset
 	lowestCount, lowestLoad, isUrgent := math.MaxInt, math.Inf(1), !planner.isLive(shard.voters)
 	consider := func(copyset Copyset) {
@@ -59,7 +59,7 @@ func (planner *planner) moveToNearestCopyset(shard *plannedShard) {
 			!planner.isImprovement(shard, copyset) {
 			return
 		}
-		load := planner.sumLoads(copyset).dot(shard.load)
+		load := planner.sumLoads(copyset).dot(shard.load) + bootPairPenalty*float64(planner.countBootPairs(copyset))
 		if isUrgent && planner.canStartMove(shard, copyset) && !planner.overloadsNode(shard, copyset) {
 			load -= immediateBonus
 		}
@@ -114,7 +114,7 @@ func (planner *planner) visitReplacements(voters Copyset, visit func(Copyset)) {
 		}
 		remaining := voters.Replace(voter, 0)
 		for _, node := range planner.nodes {
-			if !voters.Contains(node.ID) && planner.countInZone(remaining, node.Zone) < planner.zoneLimit {
+			if !voters.Contains(node.ID) && planner.hasRoom(remaining, node.ID) {
 				visit(remaining.Replace(0, node.ID))
 			}
 		}

@@ -58,6 +58,7 @@ func listOppositeChanges() [][2]changeCall {
 	removeLimit := changeCall{pb.RateLimits_RemoveRateLimit_FullMethodName, &pb.RemoveRateLimitRequest{Span: span}}
 	setRetention := changeCall{pb.Retention_SetRetention_FullMethodName, &pb.ChangeRetentionRequest{Span: span, KeepSeconds: 3600}}
 	removeRetention := changeCall{pb.Retention_RemoveRetention_FullMethodName, &pb.ChangeRetentionRequest{Span: span}}
+	clearLeaderZones := changeCall{pb.Fleet_SetLeaderZones_FullMethodName, &pb.SetLeaderZonesRequest{}}
 	return [][2]changeCall{
 		{releaseHold, createHold},
 		{createHold, releaseHold},
@@ -81,6 +82,7 @@ func listOppositeChanges() [][2]changeCall {
 		{drainNode(false), drainNode(true)},
 		{moveReplica(1, 6), moveReplica(6, 1)},
 		{transferLeader(1), transferLeader(2)},
+		{clearLeaderZones, clearLeaderZones},
 	}
 }
 

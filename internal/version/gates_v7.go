@@ -14,6 +14,8 @@ const (
 	AggregatedStatus Gate = 7
 	// EncryptedBackups lets the cluster encrypt the files of a repository.
 	EncryptedBackups Gate = 7
+	// LeaderZones keeps the leaderships in the zones that a setting names.
+	LeaderZones Gate = 7
 	// UndoHolds lets the owner of an undo's hold read the timestamps that were within the history at its creation.
 	UndoHolds Gate = 7
 )

@@ -1399,8 +1399,10 @@ type NodeSummary struct {
 	// The node's rate of work, which is constant for a process, and the part of it that it now offers for leaderships.
 	Capacity       float32 `protobuf:"fixed32,80,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	LeaderCapacity float32 `protobuf:"fixed32,81,opt,name=leader_capacity,json=leaderCapacity,proto3" json:"leader_capacity,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in NodeStatus.
+	MachineBootId uint64 `protobuf:"fixed64,130,opt,name=machine_boot_id,json=machineBootId,proto3" json:"machine_boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSummary) Reset() {
@@ -1548,6 +1550,13 @@ func (x *NodeSummary) GetCapacity() float32 {
 func (x *NodeSummary) GetLeaderCapacity() float32 {
 	if x != nil {
 		return x.LeaderCapacity
+	}
+	return 0
+}
+
+func (x *NodeSummary) GetMachineBootId() uint64 {
+	if x != nil {
+		return x.MachineBootId
 	}
 	return 0
 }
@@ -3616,7 +3625,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12/\n" +
-	"\x04seed\x18\x03 \x01(\v2\x1b.tidemark.directory.v1.SeedR\x04seed\"\x8f\x05\n" +
+	"\x04seed\x18\x03 \x01(\v2\x1b.tidemark.directory.v1.SeedR\x04seed\"\xb8\x05\n" +
 	"\vNodeSummary\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12!\n" +
@@ -3637,7 +3646,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x11verified_replicas\x18\x16 \x03(\v2&.tidemark.directory.v1.VerifiedReplicaR\x10verifiedReplicas\x12(\n" +
 	"\x10has_stalled_copy\x18\x17 \x01(\bR\x0ehasStalledCopy\x12\x1a\n" +
 	"\bcapacity\x18P \x01(\x02R\bcapacity\x12'\n" +
-	"\x0fleader_capacity\x18Q \x01(\x02R\x0eleaderCapacityJ\x04\b\n" +
+	"\x0fleader_capacity\x18Q \x01(\x02R\x0eleaderCapacity\x12'\n" +
+	"\x0fmachine_boot_id\x18\x82\x01 \x01(\x06R\rmachineBootIdJ\x04\b\n" +
 	"\x10\v\"K\n" +
 	"\x0fVerifiedReplica\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +

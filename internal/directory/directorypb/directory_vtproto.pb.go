@@ -1392,6 +1392,14 @@ func (m *NodeSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MachineBootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MachineBootId))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.LeaderCapacity != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.LeaderCapacity))))
@@ -4170,6 +4178,9 @@ func (m *NodeSummary) SizeVT() (n int) {
 	}
 	if m.LeaderCapacity != 0 {
 		n += 6
+	}
+	if m.MachineBootId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8400,6 +8411,16 @@ func (m *NodeSummary) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.LeaderCapacity = float32(math.Float32frombits(v))
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineBootId", wireType)
+			}
+			m.MachineBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MachineBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16504,6 +16525,16 @@ func (m *NodeSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.LeaderCapacity = float32(math.Float32frombits(v))
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineBootId", wireType)
+			}
+			m.MachineBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MachineBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -101,7 +101,8 @@ func (mover *mover) makeTopology() *placement.Topology {
 			IsLeaving:  !catalog.IsActive(record) || mover.needsReplacement(id, len(cells) > 0 && cells[id] == nil),
 			IsFull:     mover.nodes[id].addressCheck.failure != "" || summary.GetHasStalledCopy() || summary.GetIsDiskFull(),
 			IsDegraded: summary.GetIsDegraded(), SpareBytes: summary.GetDiskSpareBytes(),
-			Capacity: float64(mover.nodes[id].summary.GetCapacity()), // A node that is down keeps its capacity.
+			Capacity:      float64(mover.nodes[id].summary.GetCapacity()), // A node that is down keeps its capacity.
+			MachineBootID: mover.nodes[id].summary.GetMachineBootId(),
 		}
 		switch fullTime, wasFull := mover.fullTimes[id]; {
 		case !summary.GetIsDiskFull():
@@ -267,7 +268,7 @@ func (mover *mover) moveReplica(request *pb.MoveReplicaRequest) *pb.Error {
 	case mover.moves[shardID] == nil && !placement.IsChanging(descriptor) && !mover.topology.HasSpace(voters, target, mover.usages[shardID].GetBytes()):
 		return newInvalidError("node %d has too little space above its reserve for shard %d", to, shardID)
 	case mover.topology.ExceedsZoneLimit(target) && !mover.topology.ExceedsZoneLimit(voters):
-		return newInvalidError("the move would put too many replicas of shard %d in zone %q", shardID, mover.topology.GetNode(to).Zone)
+		return newInvalidError("the move would put too many replicas of shard %d in zone %q, or in one around it", shardID, mover.topology.GetNode(to).Zone)
 	case mover.moves[shardID] != nil:
 		return newUnavailableError("shard %d is moving to nodes %v", shardID, mover.moves[shardID])
 	}

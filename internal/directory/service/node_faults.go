@@ -7,6 +7,7 @@ import (
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/zone"
 )
 
 // recoveryDivisor is the ratio of the repair delay to the time without a fault that ends a node's faultPeriod.
@@ -69,7 +70,7 @@ func (service *Service) needsReplacement(id identity.NodeID, hasLostCopysets boo
 		isFaulty := now < faults.endTime && faults.lastTime > faults.firstTime
 		if other != id && catalog.IsActive(record) && service.getSummary(other) != nil && !isFaulty {
 			otherCount++
-			hasHealthyNeighbor = hasHealthyNeighbor || record.Zone == service.catalog.GetNode(id).Zone
+			hasHealthyNeighbor = hasHealthyNeighbor || zone.TrimMachine(record.Zone) == zone.TrimMachine(service.catalog.GetNode(id).Zone)
 		}
 	}
 	// A zone whose nodes are all slow is distant, and its replicas still protect against the loss of another.

@@ -81,6 +81,7 @@ func (server *Server) getNodeStatus(ctx context.Context, request *pb.GetNodeStat
 	stored := server.GetIdentity()
 	status.NodeId, status.ClusterId, status.BootId = uint32(stored.NodeID), uint64(stored.ClusterID), uint64(server.BootID)
 	status.Address, status.Zone, status.Version = server.AdvertiseAddress, server.Zone, version.GetVersion()
+	status.MachineBootId = server.Node.Directory.GetMachineBootHint()
 	status.ProcessId, status.UptimeNanoseconds = uint32(os.Getpid()), uint64(server.GetUptime())
 	// A figure that cannot be read stays zero: the rest of the status is still useful.
 	var usage unix.Rusage

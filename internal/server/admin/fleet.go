@@ -16,6 +16,12 @@ import (
 const maxPreSplitKeyCount = 100_000
 
 var fleetMethods = guard.Methods{
+	pb.Fleet_GetLeaderZones_FullMethodName: {
+		Level: security.LevelAdmin, MaxRequestBytes: guard.SmallRequestBytes, MaxUserCallCount: guard.DirectoryCallCount,
+	},
+	pb.Fleet_SetLeaderZones_FullMethodName: {
+		Level: security.LevelAdmin, MaxRequestBytes: guard.SmallRequestBytes, MaxUserCallCount: guard.DirectoryCallCount,
+	},
 	pb.Fleet_ListNodes_FullMethodName: {
 		Level: security.LevelAdmin, MaxRequestBytes: guard.SmallRequestBytes, MaxUserCallCount: guard.CheapCallCount,
 	},
@@ -152,4 +158,14 @@ func (service *fleetService) MoveReplica(ctx context.Context, request *pb.MoveRe
 
 func (service *fleetService) TransferLeader(ctx context.Context, request *pb.TransferLeaderRequest) (*pb.FleetResponse, error) {
 	return service.runOperation(ctx, func(done func(*pb.Error)) { service.directory.TransferLeader(request, done) })
+}
+
+func (service *fleetService) GetLeaderZones(ctx context.Context, _ *pb.GetLeaderZonesRequest) (*pb.LeaderZones, error) {
+	return guard.CallOnLoop(ctx, service.server.Loop, service.directory.LeaderZones.GetZones)
+}
+
+func (service *fleetService) SetLeaderZones(ctx context.Context, request *pb.SetLeaderZonesRequest) (*pb.LeaderZones, error) {
+	return guard.CallOnLoop(ctx, service.server.Loop, func(done func(*pb.LeaderZones, *pb.Error)) {
+		service.directory.LeaderZones.SetZones(guard.GetCaller(ctx).Name, request, done)
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/zone"
 )
 
 // summarizeVoterCounts returns the highest number of voters in routes, and warns if the nodes or a shard's voters are fewer.
@@ -31,27 +32,58 @@ func summarizeVoterCounts(nodeCount int, routes []*pb.Route) (replicationFactor 
 	return uint32(maxVoterCount), warnings
 }
 
-// listZoneWarnings names the zones whose failure would stop a shard.
-func listZoneWarnings(nodes []*pb.NodeStatus, routes []*pb.Route) (warnings []string) {
-	zonesByNode := map[identity.NodeID]string{}
-	for _, node := range nodes {
-		zonesByNode[identity.NodeID(node.NodeId)] = node.Zone
-	}
-	dependentShardCounts := map[string]int{}
+// countDependentShards returns, for each failure domain in domains, the number of routes that have no quorum without its nodes.
+func countDependentShards(domains map[identity.NodeID][]string, routes []*pb.Route) map[string]int {
+	shardCounts := map[string]int{}
 	for _, route := range routes {
-		zones := map[string]bool{}
+		isVisited := map[string]bool{}
 		for _, replica := range route.Shard.Replicas {
-			zones[zonesByNode[replica.GetNode()]] = true
-		}
-		for zone := range zones {
-			if zone != "" && !route.Shard.HasQuorum(func(id identity.ReplicaID) bool { return zonesByNode[id.GetNode()] != zone }) {
-				dependentShardCounts[zone]++
+			for _, domain := range domains[replica.GetNode()] {
+				isOutside := func(id identity.ReplicaID) bool { return !slices.Contains(domains[id.GetNode()], domain) }
+				if !isVisited[domain] && !route.Shard.HasQuorum(isOutside) {
+					shardCounts[domain]++
+				}
+				isVisited[domain] = true
 			}
 		}
 	}
-	for _, zone := range slices.Sorted(maps.Keys(dependentShardCounts)) {
-		warnings = append(warnings, fmt.Sprintf("zone %q holds the majority of %s, which its failure would stop; use three or more zones",
-			zone, english.Plural(dependentShardCounts[zone], "shard", "")))
+	return shardCounts
+}
+
+// listZoneWarnings names the zones and labelled machines whose failure would stop a shard. It omits a region that has the whole cluster.
+func listZoneWarnings(nodes []*pb.NodeStatus, routes []*pb.Route) (warnings []string) {
+	domains := map[identity.NodeID][]string{}
+	for _, node := range nodes {
+		paths := zone.ListZones(node.Zone)
+		for len(paths) > 1 && !slices.ContainsFunc(nodes, func(other *pb.NodeStatus) bool { return !zone.Contains(paths[0], other.Zone) }) {
+			paths = paths[1:]
+		}
+		domains[identity.NodeID(node.NodeId)] = append(paths, zone.GetMachine(node.Zone))
+	}
+	shardCounts := countDependentShards(domains, routes)
+	delete(shardCounts, "")
+	for _, path := range slices.Sorted(maps.Keys(shardCounts)) {
+		advice := "zones"
+		if zone.GetMachine(path) != "" {
+			advice = "machines"
+		}
+		warnings = append(warnings, fmt.Sprintf("zone %q holds the majority of %s, which its failure would stop; use three or more %s",
+			path, english.Plural(shardCounts[path], "shard", ""), advice))
+	}
+	return warnings
+}
+
+// listMachineWarnings names the nodes that share a machine without a machine label.
+func listMachineWarnings(nodes []*pb.NodeStatus) (warnings []string) {
+	nodesByBoot := map[uint64][]uint32{}
+	for _, node := range nodes {
+		nodesByBoot[node.MachineBootId] = append(nodesByBoot[node.MachineBootId], node.NodeId)
+	}
+	for _, node := range nodes {
+		if ids := nodesByBoot[node.MachineBootId]; node.MachineBootId != 0 && len(ids) > 1 && ids[0] == node.NodeId {
+			warnings = append(warnings, fmt.Sprintf("nodes %v run on one machine, so they may share shards, and its clock counts %d times; "+
+				"restart them with the same --machine", ids, len(ids)))
+		}
 	}
 	return warnings
 }

@@ -53,7 +53,7 @@ func (sample *clusterSample) summarize(includeHealthyShards bool) *pb.ClusterSta
 	}
 	cluster.IsAvailable = cluster.UnavailableShardCount == 0
 	cluster.ReplicationFactor, cluster.Warnings = summarizeVoterCounts(len(nodes), sample.listRoutes())
-	cluster.Warnings = append(cluster.Warnings, listZoneWarnings(nodes, routes.List(keyspan.Span{}))...)
+	cluster.Warnings = slices.Concat(cluster.Warnings, listZoneWarnings(nodes, routes.List(keyspan.Span{})), listMachineWarnings(nodes))
 	return cluster
 }
 

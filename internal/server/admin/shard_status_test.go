@@ -119,10 +119,14 @@ func TestShardWhoseLeaderRefusesPutsIsListed(t *testing.T) {
 
 func TestLayoutsThatTolerateFewerFailuresAreNamed(t *testing.T) {
 	for zones, expected := range map[string]string{
-		",,,,":      "^$",
-		"a,a,b,b,c": "^$",
-		"a,b,a,b,a": `^zone "a" holds the majority of 1 shard[^|]*$`,
-		",,":        "^$",
+		",,,,":                     "^$",
+		"a,a,b,b,c":                "^$",
+		"a,b,a,b,a":                `^zone "a" holds the majority of 1 shard[^|]*$`,
+		",,":                       "^$",
+		"eu/a,eu/a,eu/b,eu/b,eu/c": "^$",
+		"eu/a,eu/b,eu/c,us/a,us/b": `^zone "eu" holds the majority of 1 shard[^|]*$`,
+		"eu/a,eu/a,eu/a,eu/b,eu/c": `^zone "eu/a" holds the majority of 1 shard[^|]*$`,
+		"machine=a,machine=a,machine=a,machine=b,": `^zone "machine=a" holds the majority of 1 shard[^|]*machines$`,
 	} {
 		names := strings.Split(zones, ",")
 		nodes := newNodes(newDescriptor(2, "", "", "VVVVV"[:len(names)]), "LFFFF"[:len(names)])
@@ -131,6 +135,14 @@ func TestLayoutsThatTolerateFewerFailuresAreNamed(t *testing.T) {
 		}
 		require.Regexp(t, expected, strings.Join(summarizeCluster(nodes, nil, nil, false).Warnings, "|"))
 	}
+}
+
+func TestNodesOnOneUnlabelledMachineAreNamed(t *testing.T) {
+	nodes := newNodes(newDescriptor(2, "", "", "VVVVV"), "LFFFF")
+	for index, bootID := range []uint64{7, 0, 9, 7, 0} {
+		nodes[index].MachineBootId = bootID
+	}
+	require.Regexp(t, `^nodes \[1 4\] run on one machine[^|]*--machine$`, strings.Join(summarizeCluster(nodes, nil, nil, false).Warnings, "|"))
 }
 
 func TestVoterCountsBelowTheReplicationFactorAreNamed(t *testing.T) {
