@@ -17,8 +17,9 @@ func (shard *fixture) scanInMode(span keyspan.Span, mode ReadMode) ([]row, error
 	return scanRows(view, span, 30, false, 0)
 }
 
-func TestCachedReadsTouchNoFile(t *testing.T) {
+func TestCachedReadsTouchNoFileThatTheKernelLacks(t *testing.T) {
 	shard, keys := newFixture(t), makeNumberedKeys(5000)
+	shard.fs.HasNoResidentPages = true
 	shard.putKeys(10, keys...)
 	shard.publishCheckpoint(0)
 	for _, expectedError := range []error{ErrWouldBlock, nil} {

@@ -36,7 +36,7 @@ func readFirstBlocks(cursors []Cursor) error {
 		isWaiting = false
 		for index := range cursors {
 			for cursor := &cursors[index]; cursor.needsFileRead() && !cursor.deferFirstBlock(); {
-				if cursor.readMode == ReadCached || !cursor.tryEnterChild() {
+				if !cursor.tryEnterChild() {
 					isWaiting = true
 					break
 				}
@@ -68,9 +68,9 @@ func (cursor *Cursor) tryEnterChild() (isEntered bool) {
 	parent := &cursor.path[len(cursor.path)-1]
 	low, high := parent.low, parent.high
 	index := parent.takeIndex(cursor.mode == ModeReverse)
-	child, err := cursor.loadChild(parent, index, ReadNonBlocking)
+	child, err := cursor.loadChild(parent, index, max(cursor.readMode, ReadNonBlocking))
 	if err != nil {
-		if parent.low, parent.high = low, high; len(cursor.path) == cursor.table.height {
+		if parent.low, parent.high = low, high; len(cursor.path) == cursor.table.height && cursor.readMode != ReadCached {
 			cursor.hasWaited = true
 		}
 		return false
@@ -86,9 +86,6 @@ func (cursor *Cursor) loadChild(parent *blockRange, index int, mode ReadMode) (*
 	if child := parent.children[index].Load(); child != nil && cursor.mode != ModeBulk {
 		child.markReferenced()
 		return child, nil
-	}
-	if mode == ReadCached {
-		return nil, ErrWouldBlock
 	}
 	child, err := cursor.decodeChild(parent, index, mode)
 	if err != nil {

@@ -16,6 +16,9 @@ import (
 
 const fileSuffix = ".table"
 
+// maxResidentReadBytes bounds a read in ReadCached, whose blocks then take under 0.1 ms to decode.
+const maxResidentReadBytes = 64 << 10
+
 // Number identifies a table file within its directory.
 type Number uint64
 
@@ -132,6 +135,9 @@ func (cache *fileCache) evictAll() {
 
 // readAt fills destination. A file that ends too early is corrupt.
 func (cache *fileCache) readAt(number Number, destination []byte, offset int64, mode ReadMode) error {
+	if mode == ReadCached {
+		return cache.readResident(number, destination, offset)
+	}
 	file, err := cache.acquireFile(number)
 	if err != nil {
 		return err
@@ -156,6 +162,21 @@ func (cache *fileCache) readAt(number Number, destination []byte, offset int64, 
 	default:
 		return fmt.Errorf("read table %d at offset %d: %w: %w", number, offset, ErrUnreadable, err)
 	}
+}
+
+// readResident is readAt for the loop, which must not open or close a file, or wait for a goroutine that does. Even a
+// non-blocking read can wait for a stalled disk's queue if it starts a request, so the range must be resident first.
+func (cache *fileCache) readResident(number Number, destination []byte, offset int64) error {
+	if len(destination) > maxResidentReadBytes || !cache.mutex.TryLock() {
+		return ErrWouldBlock
+	}
+	defer cache.mutex.Unlock()
+	file := cache.files[number]
+	if file == nil || !file.IsResident(offset, int64(len(destination))) || !file.TryReadAt(destination, offset) {
+		return ErrWouldBlock
+	}
+	cache.recency.MoveToFront(file.element)
+	return nil
 }
 
 func (cache *fileCache) startReadahead(number Number, offset, length int64) {

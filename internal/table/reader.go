@@ -12,7 +12,7 @@ type ReadMode uint8
 const (
 	ReadBlocking    ReadMode = iota
 	ReadNonBlocking          // It reads the kernel's page cache, and has the disk start on what that lacks.
-	ReadCached               // It reads only the block cache, and makes no system call.
+	ReadCached               // It reads the block cache and small ranges of the kernel's, and never uses the disk.
 	readOnce                 // As ReadBlocking, but it adds nothing to any cache.
 )
 

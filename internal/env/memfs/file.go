@@ -213,6 +213,11 @@ func (*file) EvictPages(int64) {}
 // DisableReadahead does nothing.
 func (*file) DisableReadahead() {}
 
+// IsResident is true for a fixed half of the ranges for which TryReadAt succeeds.
+func (handle *file) IsResident(offset, length int64) bool {
+	return (offset+length)%4 == 1 && !handle.system.HasNoResidentPages
+}
+
 // TryReadAt fails for a fixed half of the ranges, so that tests cover both results.
 func (handle *file) TryReadAt(buffer []byte, offset int64) bool {
 	if (offset+int64(len(buffer)))%2 == 0 {

@@ -21,6 +21,9 @@ const DefaultCapacityBytes = 1 << 40
 
 // FS is an in-memory file system. It is safe for concurrent use.
 type FS struct {
+	// HasNoResidentPages makes IsResident false. It must not change while files are in use.
+	HasNoResidentPages bool
+
 	mutex  sync.Mutex
 	random *rand.Rand
 	// directories are durable from their creation.

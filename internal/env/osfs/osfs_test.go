@@ -49,3 +49,20 @@ func TestLastReferenceHasNoNameAndNoOtherHandle(t *testing.T) {
 	require.True(t, isLastReference(handle))
 	require.NoError(t, handle.Close())
 }
+
+func TestOnlyCachedRangesAreResident(t *testing.T) {
+	handle, err := New().Create(filepath.Join(t.TempDir(), "file"))
+	require.NoError(t, err)
+	defer handle.Close()
+	pageBytes := int64(os.Getpagesize())
+	require.NoError(t, handle.Truncate(1<<30))
+	_, err = handle.WriteAt(make([]byte, 2*pageBytes), 0)
+	require.NoError(t, err)
+	if !handle.IsResident(0, 1) {
+		t.Skip("the kernel or the file system does not support cachestat")
+	}
+	require.True(t, handle.IsResident(pageBytes-1, pageBytes+1))
+	require.False(t, handle.IsResident(pageBytes, 1<<29), "a range with uncached pages")
+	require.False(t, handle.IsResident(1<<29, 1))
+	require.False(t, handle.IsResident(1<<29, 1), "the first call has started a read")
+}

@@ -1,9 +1,21 @@
 package osfs
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
 
 // readFlagDontCache is RWF_DONTCACHE, which ext4 and XFS support from Linux 6.17.
 const readFlagDontCache = 0x80
+
+// IsResident implements env.File. It returns false before Linux 6.5.
+func (handle file) IsResident(offset, length int64) bool {
+	var counts unix.Cachestat_t
+	err := unix.Cachestat(uint(handle.Fd()), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &counts, 0)
+	pageBytes := int64(os.Getpagesize())
+	return err == nil && int64(counts.Cache) > (offset+length-1)/pageBytes-offset/pageBytes
+}
 
 // TryReadAt implements env.File.
 func (handle file) TryReadAt(destination []byte, offset int64) bool {
