@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/bufferpool"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
@@ -23,7 +24,7 @@ const (
 	tagTimestamp = 3<<3 | byte(protowire.Fixed64Type)
 )
 
-// maxSmallPageBytes is the size of the largest page that is recycled or cached.
+// maxSmallPageBytes is the size of the largest page that is cached, or recycled with its response.
 const maxSmallPageBytes = 64 << 10
 
 // pageBuilder encodes the rows of one page.
@@ -66,6 +67,7 @@ func (builder *pageBuilder) addRow(key, value []byte, timestamp hlc.Timestamp) b
 	}
 	builder.rowStarts, builder.oldestTimestamp = append(builder.rowStarts, int32(len(builder.encodedRows))), min(builder.oldestTimestamp, timestamp)
 	rowBytes := 3 + protowire.SizeBytes(len(key)) + protowire.SizeBytes(len(value)) + 8
+	builder.reserveBytes(1 + protowire.SizeBytes(rowBytes))
 	rows := binary.AppendUvarint(append(builder.encodedRows, tagRow), uint64(rowBytes))
 	rows = append(binary.AppendUvarint(append(rows, tagKey), uint64(len(key))), key...)
 	rows = append(binary.AppendUvarint(append(rows, tagValue), uint64(len(value))), value...)
@@ -73,8 +75,25 @@ func (builder *pageBuilder) addRow(key, value []byte, timestamp hlc.Timestamp) b
 	return !builder.isFull()
 }
 
+// reserveBytes makes room for the last of rowStarts.
+func (builder *pageBuilder) reserveBytes(rowBytes int) {
+	if byteCount := len(builder.encodedRows) + rowBytes; byteCount > cap(builder.encodedRows) {
+		builder.growBuffer(byteCount)
+	}
+}
+
+// growBuffer moves the rows to a pooled buffer for byteCount, and for the further rows that the mean size predicts.
+func (builder *pageBuilder) growBuffer(byteCount int) {
+	const maxGrowthFactor = 8
+	expectedBytes := min(byteCount/len(builder.rowStarts)*builder.limit, maxGrowthFactor*byteCount, pb.MaxPageBytes)
+	previous := builder.encodedRows
+	builder.encodedRows = append((*bufferpool.Shared.Get(max(byteCount, expectedBytes)))[:0], previous...)
+	bufferpool.Shared.Put(&previous)
+}
+
 func (builder *pageBuilder) addEncodedRow(row []byte) {
 	builder.rowStarts = append(builder.rowStarts, int32(len(builder.encodedRows)))
+	builder.reserveBytes(len(row))
 	builder.oldestTimestamp = min(builder.oldestTimestamp, hlc.Timestamp(binary.LittleEndian.Uint64(row[len(row)-8:])))
 	builder.encodedRows = append(builder.encodedRows, row...)
 }
@@ -120,10 +139,14 @@ func (builder *pageBuilder) makeResponse(request *pb.ScanRequest, readTimestamp 
 	response, isFull := bufferedResponses.Get().(*pb.Response), builder.isFull()
 	page := response.Scan
 	page.RowCount, page.ReadTimestamp = uint32(len(builder.rowStarts)), uint64(readTimestamp)
-	if page.EncodedRows != nil && cap(builder.encodedRows) <= maxSmallPageBytes {
-		page.EncodedRows, builder.encodedRows = builder.encodedRows, page.EncodedRows
-	} else {
-		page.EncodedRows = bytes.Clone(builder.encodedRows)
+	switch rows := builder.encodedRows; {
+	case cap(rows) <= maxSmallPageBytes && page.EncodedRows == nil:
+		page.EncodedRows = bytes.Clone(rows)
+	case cap(rows) <= max(2*len(rows), maxSmallPageBytes):
+		page.EncodedRows, builder.encodedRows = rows, page.EncodedRows
+	default: // The budgets charge a response's length, so it gets no large buffer that is mostly unused.
+		page.EncodedRows, builder.encodedRows = append((*bufferpool.Shared.Get(len(rows)))[:0], rows...), page.EncodedRows
+		bufferpool.Shared.Put(new(rows))
 	}
 	if isFull {
 		page.RemainingSpan = makeRemainingSpan(request, getRowKey(page.EncodedRows[builder.rowStarts[page.RowCount-1]:]))

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/bufferpool"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
@@ -47,10 +48,15 @@ func RecycleResponse(response *pb.Response) {
 		unusedSpans.Put(span)
 	}
 	*response, page.CompressedRows = pb.Response{Scan: page}, page.CompressedRows[:0]
-	if rows := page.EncodedRows; len(rows) < cap(rows) && cap(rows) <= maxSmallPageBytes {
-		bufferedResponses.Put(response)
-	} else {
+	switch rows := page.EncodedRows; {
+	case len(rows) == cap(rows):
 		page.EncodedRows = nil
 		unbufferedResponses.Put(response)
+	case cap(rows) > maxSmallPageBytes:
+		page.EncodedRows = nil
+		bufferpool.Shared.Put(new(rows))
+		fallthrough
+	default:
+		bufferedResponses.Put(response)
 	}
 }
