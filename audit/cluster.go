@@ -154,7 +154,7 @@ func (node *node) holdsReplica(shard *pb.ShardDescriptor) bool {
 	return slices.ContainsFunc(shard.Replicas, func(replica *pb.ReplicaDescriptor) bool { return uint32(replica.Id) == node.id.Load() })
 }
 
-// getWitnessPath returns the file that docs/formats/log.md describes.
+// getWitnessPath returns the file that docs/internals/formats/log.md describes.
 func (cluster *cluster) getWitnessPath(owner *node) string {
 	return fmt.Sprintf("/dev/shm/tidemark-%016x-%d.witness", cluster.id, owner.id.Load())
 }

@@ -1,7 +1,7 @@
 // Command audit checks Tidemark's promises from outside. It runs real nodes under load and faults,
 // records what it sends and receives through the gRPC API and the command line, and compares the
 // record with a model of its own. It shares no code with the Go client or the other checkers.
-// docs/audit.md lists the promises.
+// docs/internals/audit.md lists the promises.
 package main
 
 import (

@@ -10,7 +10,7 @@ import (
 )
 
 // A peer connection begins with peerMagicByte, and has the dialer's node ID at peerIDOffset
-// (docs/formats/peer-protocol.md).
+// (docs/internals/formats/peer-protocol.md).
 const (
 	peerMagicByte = 0xf7
 	peerIDOffset  = 19

@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 )
 
-// promise names one row of the table in docs/audit.md.
+// promise names one row of the table in docs/internals/audit.md.
 type promise string
 
 const (

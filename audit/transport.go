@@ -66,7 +66,7 @@ func exchangeOnGRPCStream(ctx context.Context, target *node, requests *pb.Reques
 	return stream.Recv()
 }
 
-// exchangeOnClientStream follows docs/formats/client-stream.md. A connection is reused after a success.
+// exchangeOnClientStream follows docs/internals/formats/client-stream.md. A connection is reused after a success.
 func exchangeOnClientStream(ctx context.Context, target *node, requests *pb.RequestBatch) (_ *pb.ResponseBatch, err error) {
 	var connection net.Conn
 	var prefix []byte

@@ -1,3 +1,3 @@
 // Package benchmarks times each operation through each interface, on five local processes. It has
-// only benchmarks; docs/performance-interfaces.md has their commands and results.
+// only benchmarks; docs/internals/performance-interfaces.md has their commands and results.
 package benchmarks

@@ -224,7 +224,7 @@ Three defects were injected together, to see the new checks fail. No other promi
 
 ## How each promise is checked
 
-| [Promise](../docs/audit.md#promises) | Check |
+| [Promise](../docs/internals/audit.md#promises) | Check |
 |---|---|
 | `rule` | Each read equals the model in keys, values and timestamps. Purges use a put's timestamp, or one less, as cutoff, and are read at the cutoff, just before the commit and at it. Writes vary their home shard. One in 20 is abandoned; a marker row in it tells whether it applied. |
 | `replicas` | Earlier reads are repeated on each replica until the history ends. Four scans of each tenant recur, and some must come from the page cache. At the end, every voter is read whole, and `verify` passes. |

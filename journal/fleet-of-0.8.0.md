@@ -55,7 +55,7 @@ The cluster starts with 0.7.0 and is upgraded under load, which compares both re
 
 ## Release 0.8.0
 
-[The manual](../docs/performance-fleet.md#120-servers) has the tables. The generators had four cores instead of three, and these machines were
+[The manual](../docs/internals/performance-fleet.md#120-servers) has the tables. The generators had four cores instead of three, and these machines were
 less contended, so the two runs are not comparable. The checker compared 126 million writes and 116 million reads, and found no violation.
 The build had a longer batch interval for heavily loaded nodes, which was [withdrawn](pacing.md) afterwards.
 

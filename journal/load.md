@@ -20,7 +20,7 @@ one purge also restored those of a later one.
 The ordinary log is fast enough. Before this change, five nodes on ten cores of a busy machine stored 1.5 million rows of 220 bytes on tmpfs at
 42,000 to 53,000 rows/s through `import`, and at 161,000 to 317,000 as sorted batches of 1,000.
 
-[Architecture](../docs/architecture.md#a-load) describes the mechanism.
+[Architecture](../docs/internals/architecture.md#a-load) describes the mechanism.
 
 ## The rules
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The headline figure came from one client, one traffic shape, a high rate and data in memory. Each favors batching or caching, and
-the fleet has none of them. The only peer was etcd, which nobody stores messages in. [docs/measuring.md](../docs/measuring.md) has the commands that resulted.
+the fleet has none of them. The only peer was etcd, which nobody stores messages in. [docs/internals/measuring.md](../docs/internals/measuring.md) has the commands that resulted.
 
 ## Decisions
 

@@ -14,7 +14,7 @@ benchmarks/compare bin/tidemark-0.1.0 latency 41      # and seeds 42 and 43
 benchmarks/compare bin/tidemark-0.1.0 saturated 41
 ```
 
-| [Point](../docs/measuring.md#operating-points) | Preload + warm-up + duration, s | Server; generator cores | On the other cores |
+| [Point](../docs/internals/measuring.md#operating-points) | Preload + warm-up + duration, s | Server; generator cores | On the other cores |
 |---|---|---|---|
 | `peak` | 0 + 20 + 10 | 32 shared | |
 | `bursts` | 2 + 3 + 10 | 32 shared | |
@@ -80,7 +80,7 @@ Reads that wait for cross-shard writes probably cause much of the read p99. No t
 Thousands of rows/s per core with 1,024 calls in flight: the median, and the worst run in brackets. PostgreSQL's one client merges
 all calls, so only Tidemark's one-client column has the same opportunity to batch.
 
-| [Shape](../docs/measuring.md#shapes) | 200 clients | One client | 0.1.0, 200 clients | PostgreSQL | Over PostgreSQL: 200 clients; one |
+| [Shape](../docs/internals/measuring.md#shapes) | 200 clients | One client | 0.1.0, 200 clients | PostgreSQL | Over PostgreSQL: 200 clients; one |
 |---|---|---|---|---|---|
 | `messaging` | 24.0 (16.9) | 45.2 (44.0) | 15.9 (14.8) | 12.4 (10.2) | 1.93; 3.64 |
 | `3-reads` | 13.3 (13.0) | 29.0 (27.6) | 9.3 (8.5) | 6.6 (6.0) | 2.02; 4.39 |
@@ -106,7 +106,7 @@ CPU time per row over all five replicas, for the median `peak` run. A write call
 
 | Part | Roofline, µs | Source |
 |---|---|---|
-| Storage engine | 5.3 | [Its roofline](../docs/performance-engine.md#the-main-job), without the cache of repeated pages |
+| Storage engine | 5.3 | [Its roofline](../docs/internals/performance-engine.md#the-main-job), without the cache of repeated pages |
 | Writing the log | 0.4 | 112 value bytes, five times, at 0.65 ns each |
 | Sending read results | 3.1 | 4,700 value bytes, assuming the same cost per byte |
 | Total | 8.8 | |
@@ -129,7 +129,7 @@ go build -o bin/ ./cmd/tidemark ./benchmarks/measure
 bin/measure POINT --servers EXECUTABLE --seed $RANDOM --preload 1s --warm-up 4s --duration 6s    # durations from the table
 ```
 
-| [Point](../docs/measuring.md#operating-points) | Nodes | Load | Preload + warm-up + duration, s |
+| [Point](../docs/internals/measuring.md#operating-points) | Nodes | Load | Preload + warm-up + duration, s |
 |---|---|---|---|
 | `saturated` | 5 | 1,024 calls in flight | 1 + 4 + 6 |
 | `light` | 5 | 10,000 rows/s | 1 + 8 + 8 |

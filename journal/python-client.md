@@ -22,7 +22,7 @@ three alternating runs.
 ## The client stream
 
 Among named purges, multi-gets, unary gRPC and Python, Python had the widest gap: 800 gets per second, where one Go caller makes 9,000.
-Reads and writes now use the [client stream](../docs/formats/client-stream.md), with one blocking socket for each concurrent call. Multiplexing would need a reader
+Reads and writes now use the [client stream](../docs/internals/formats/client-stream.md), with one blocking socket for each concurrent call. Multiplexing would need a reader
 thread and a hand-off per call.
 
 A thread opens a stream after 32 calls that found none, and no call waits for it. So gRPC still reports connection and certificate errors, and a gRPC proxy still works.

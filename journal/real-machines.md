@@ -1,6 +1,6 @@
 # What real machines revealed
 
-The current figures are in `docs/performance-fleet.md`. These are the attempts before them.
+The current figures are in `docs/internals/performance-fleet.md`. These are the attempts before them.
 
 | Run | What happened | Change |
 |---|---|---|

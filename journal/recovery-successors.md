@@ -16,7 +16,7 @@ always be ordered. Lineages also assumed that a shard keeps its start key for ev
 | A new cluster ID, with the existing permits | Rejected by argument. A permit names incarnations, so each restart voids it, and a replica without a copy has none. |
 | Keep one replica of each shard, and copy it | Rejected by argument. It copies all data after a mere power loss. |
 | Ballots between concurrent commands | Not needed. Delivery in the order of node IDs acts as a lock order. |
-| Freeze, plan, restart, and two permanent election rules | Chosen. [Architecture](../docs/architecture.md#recovery) describes it. |
+| Freeze, plan, restart, and two permanent election rules | Chosen. [Architecture](../docs/internals/architecture.md#recovery) describes it. |
 
 Permits became unnecessary because a successor starts without promises. An excluded voter has acknowledged nothing in it, and a damaged one has lost nothing
 that it acknowledged in it.

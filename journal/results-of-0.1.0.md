@@ -115,7 +115,7 @@ None has changed an answer in a run within the [fault model](../docs/semantics.m
 
 These come from `tidemark-chaos run SCENARIO` under the `messaging` profile, with no checker
 violation. All nodes shared one 32-core machine and one disk with other work, at load averages of 35 to
-370, so times are upper bounds and latencies say little. [performance-fleet.md](../docs/performance-fleet.md)
+370, so times are upper bounds and latencies say little. [performance-fleet.md](../docs/internals/performance-fleet.md)
 has runs on separate machines.
 
 ### `grow`: 10,000 rows/s, no failed call

@@ -7,7 +7,7 @@ These checks are model-labelled. Each ran once, on one machine with 32 cores tha
 | A record of requests on real processes, with 231 faults of 27 kinds, against a model of its own | `b066d84c`, before the last fix | No violation in 327,243 writes and 220,920 reads, with 2,287 ties at a cutoff. It checks 105 of 177 listed promises of the core, some in part. |
 | The same with TLS, revocations, limits and the expiry of receipts, with 575 faults | `b57a96ac` | [One bug](bugs/slow-clock-passes-policy-limit.md) |
 | A rolling upgrade from the real 0.9.0, with backups and 22 restores | `267ca583` | No mismatch in 16,610 writes and 301 purges |
-| The [audit](../docs/audit.md) | `2482e957` | No violation in 159,097 writes and 274,435 reads |
+| The [audit](../docs/internals/audit.md) | `2482e957` | No violation in 159,097 writes and 274,435 reads |
 | [The reproductions of earlier bugs](regression-suites-of-0.13.0.md) | `df0da41c` | No regression. One fix was incomplete. |
 | 2,000 seeds of `TestBackupSeeds` | `c2ba5f26` | Passed |
 | 200,000 seeds of `TestSeeds`, from 81,000,000 | `c2ba5f26` | Four failed, and each also fails in 0.12.0 |

@@ -107,7 +107,7 @@ Four-core virtual machines, each with 375 replicas and 3,917 rows/s, under 200 c
 ## Nine servers at the fleet's rate
 
 Each server has the fleet's share of the load: 375 replicas and 3,917 rows/s. Ten more machines run 200 clients, without TLS. The
-two versions alternated, with [these commands](../docs/measuring.md#separate-machines), 15 s of preload, 50 s of warm-up and 20 s of measurement.
+two versions alternated, with [these commands](../docs/internals/measuring.md#separate-machines), 15 s of preload, 50 s of warm-up and 20 s of measurement.
 Latencies are the median generator's. No call failed.
 
 | Three runs | Rows/s per core | Write p99, ms | Read p99, ms |

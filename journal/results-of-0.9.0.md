@@ -12,7 +12,7 @@ go build -o bin/ ./cmd/tidemark ./benchmarks/measure
 bin/measure POINT --servers EXECUTABLE --seed 9301 --preload 1s --warm-up 4s --duration 6s    # durations from the table
 ```
 
-| [Point](../docs/measuring.md#operating-points) | Nodes | Load | Preload + warm-up + duration, s |
+| [Point](../docs/internals/measuring.md#operating-points) | Nodes | Load | Preload + warm-up + duration, s |
 |---|---|---|---|
 | `saturated` | 5 | 1,024 calls in flight | 1 + 4 + 6 |
 | `light` | 5 | 10,000 rows/s | 1 + 8 + 8 |
@@ -21,7 +21,7 @@ bin/measure POINT --servers EXECUTABLE --seed 9301 --preload 1s --warm-up 4s --d
 | `fleet-peak` | 9 | 176,000 rows/s | 4 + 10 + 10 |
 
 - **The runs are shorter than the points' defaults,** and the data fits in memory.
-- 0.5.0 runs [the current generator](../docs/measuring.md#comparisons) with its own client.
+- 0.5.0 runs [the current generator](../docs/internals/measuring.md#comparisons) with its own client.
 - The vCPUs waited for the host 5, 14 and 57 s in the rounds of 0.5.0, and 30, 2 and 10 s in those of 0.9.0. A round used about 1,600 CPU seconds.
 
 ## Results
@@ -42,7 +42,7 @@ Cells are medians of three runs, with ranges in brackets. No call failed, and th
 | | 0.5.0 | 27,510 (25,280-28,730) | 12.0; 25.3 (24.1-33.0) | 5.3; 15.2 (14.7-20.0) |
 
 `saturated` stores 144,000 rows/s (140,000-145,000), against 109,000 (108,000-115,000). Rows/s per core differ beyond their ranges only at
-`fleet-rate` and at **`light`, which is 28% worse**. The runs had no backup or feed, which [do cost CPU](../docs/performance-fleet.md#120-servers).
+`fleet-rate` and at **`light`, which is 28% worse**. The runs had no backup or feed, which [do cost CPU](../docs/internals/performance-fleet.md#120-servers).
 
 Steady `peak` (five nodes, 250,000 rows/s) has only [**two single runs**](steady-peak.md#what-remains) of an earlier 0.8.0 build, without a baseline:
 
@@ -70,7 +70,7 @@ the 32 shared vCPUs. These runs did not measure the other targets:
 |---|---|---|
 | 12 saturated shapes, 200 clients | 4 times PostgreSQL, none below 2 | [Missed](../docs/performance.md#postgresql) |
 | Many small range deletes on a few channels | Twice PostgreSQL, with no worse read p99 | CPU missed, reads met |
-| [Separate machines](../docs/performance-fleet.md) | 1.5 times; reads within three round trips, writes within 6 ms more (42 / 36) | Latency missed |
+| [Separate machines](../docs/internals/performance-fleet.md) | 1.5 times; reads within three round trips, writes within 6 ms more (42 / 36) | Latency missed |
 | Mutual TLS | Costs at most 15% | |
 
 ## Missed speed targets

@@ -1,7 +1,7 @@
 # Where the time goes in release 0.13.0
 
 All figures are of `a886ffa1`, on the `messaging` profile. Times are in ms, and a pair is the median generator's p50 / p99.
-[docs/measuring.md](../docs/measuring.md#the-time-table) has the command that now prints such tables.
+[docs/internals/measuring.md](../docs/internals/measuring.md#the-time-table) has the command that now prints such tables.
 
 **The machines mostly wait.** A server uses a tenth of its four cores, and a request computes for under 2% of its time. The rest is ticks,
 batches, and round trips to three particular machines. So the coordination has to change first, and the CPU per row second.

@@ -21,7 +21,7 @@ Both had 75 shards per node unless stated, since the default split size has not 
 measure fleet-rate --time-table --nodes 21 --machines HOST:7420,... --machine-index I --servers NEW,OLD --rounds 3 --node-memory-mib 0
 ```
 
-The runs with flushes omit the last flag, so that a node has 256 MiB. Beside [the command](../docs/measuring.md#separate-machines), each machine recorded its stolen time per second, and its node's log.
+The runs with flushes omit the last flag, so that a node has 256 MiB. Beside [the command](../docs/internals/measuring.md#separate-machines), each machine recorded its stolen time per second, and its node's log.
 Times are in ms, and a pair is the median generator's p50 / p99. The limit is that of [the last table](time-table-0.13.0.md#beside-the-limit): the fastest three of five machines answer bare messages in the same run.
 No call failed, and the checkers found no violation in at least 1.8 million reads per run.
 

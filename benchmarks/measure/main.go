@@ -1,5 +1,5 @@
 // Command measure runs one operating point on new clusters of one or more servers, alternately.
-// docs/measuring.md describes it.
+// docs/internals/measuring.md describes it.
 package main
 
 import (

@@ -12,7 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/workload"
 )
 
-// timeTable prints where the time of one run went, as Markdown. docs/measuring.md describes it.
+// timeTable prints where the time of one run went, as Markdown. docs/internals/measuring.md describes it.
 type timeTable struct {
 	*loadResult
 	output io.Writer

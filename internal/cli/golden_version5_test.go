@@ -56,7 +56,7 @@ func TestGoldenCheckpointHasTheStateOfVersion5(t *testing.T) {
 	require.Contains(t, rootEncodings, encodingOriginIndex)
 }
 
-// readRootEncoding follows docs/formats/storage.md.
+// readRootEncoding follows docs/internals/formats/storage.md.
 func readRootEncoding(tableFile []byte) byte {
 	const footerBytes, blockTrailerBytes = 192, 5
 	footer := tableFile[len(tableFile)-footerBytes:]

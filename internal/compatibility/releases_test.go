@@ -1,4 +1,4 @@
-// Package compatibility_test runs this release against the baseline. docs/compatibility.md describes it.
+// Package compatibility_test runs this release against the baseline. docs/internals/compatibility.md describes it.
 package compatibility_test
 
 import (

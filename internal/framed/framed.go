@@ -1,5 +1,5 @@
 // Package framed carries the messages of the KeyValue stream without HTTP/2. That saves a copy of
-// every page, and half of the hand-offs between goroutines. docs/formats/client-stream.md has the format.
+// every page, and half of the hand-offs between goroutines. docs/internals/formats/client-stream.md has the format.
 package framed
 
 import (

@@ -16,7 +16,7 @@ import (
 	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
-// The layout is specified in docs/formats/log.md.
+// The layout is specified in docs/internals/formats/log.md.
 const (
 	segmentMagic       = "TDMKRLOG"
 	formatVersion      = 2

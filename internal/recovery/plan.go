@@ -6,7 +6,7 @@
 //  2. MakePlan selects one log for each key (source.go).
 //  3. The members store the plan, discard the other replicas, and restart in the successor (operator.go).
 //
-// docs/architecture.md has the rules of the first elections, and journal/recovery-successors.md the reasons.
+// docs/internals/architecture.md has the rules of the first elections, and journal/recovery-successors.md the reasons.
 package recovery
 
 import (

@@ -1,5 +1,5 @@
 // Package rowblock encodes the writes in a backup's files and in a restore's log entries.
-// docs/formats/repository.md specifies the encoding.
+// docs/internals/formats/repository.md specifies the encoding.
 package rowblock
 
 import (

@@ -9,7 +9,7 @@ import (
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
-// decodeShardRequest returns the ShardRequest in a message, or nil. docs/formats/peer-protocol.md has the layout.
+// decodeShardRequest returns the ShardRequest in a message, or nil. docs/internals/formats/peer-protocol.md has the layout.
 func decodeShardRequest(channel transport.Channel, payload []byte) *coordinatorpb.ShardRequest {
 	const kindRequest, shardMethodID, headerBytes = 1, 1, 10
 	if channel != transport.ChannelRPC || payload[0] != kindRequest || payload[1] != shardMethodID {

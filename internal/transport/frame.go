@@ -10,7 +10,7 @@ import (
 )
 
 // Each channel is a byte stream of messages, and a frame carries the next part of one stream.
-// docs/formats/peer-protocol.md specifies both.
+// docs/internals/formats/peer-protocol.md specifies both.
 const (
 	frameHeaderBytes    = 17 // Kind, body length, timestamp, and the checksum of those.
 	frameChecksumOffset = frameHeaderBytes - crc32.Size

@@ -2,7 +2,7 @@ package version
 
 import "fmt"
 
-// The cluster version says which replicated behavior and which stored formats a cluster uses. See docs/compatibility.md.
+// The cluster version says which replicated behavior and which stored formats a cluster uses. See docs/internals/compatibility.md.
 const (
 	// FirstClusterVersion is that of every cluster that was created before gates existed.
 	FirstClusterVersion = 1

@@ -8,7 +8,7 @@ It was a regression of [the epochs](recover-replica-diverges.md).
 
 **Cause.** An epoch is the time in seconds, and every decision between two histories compared epochs.
 
-**Fix.** Each descriptor carries its lineage, as [the architecture](../../docs/architecture.md#restarts-and-old-disks) describes.
+**Fix.** Each descriptor carries its lineage, as [the architecture](../../docs/internals/architecture.md#restarts-and-old-disks) describes.
 
 - A replica gives up its history only for a lineage that extends its own, or once a quorum of its voters answers from the other history.
   The query names the replica's recovery, so those answers are later than that recovery, whatever the clocks show.

@@ -17,5 +17,5 @@ Indexing such spans in the background was rejected on paper: every replica would
 **Test:** `TestFirstScanSkipsLoadedRowsThatOnePurgeHides` in `internal/lsm` counts pages and blocks behind 10,000 and 100,000 rows.
 `TestScansThatSkipLoadedBlocksMatchReferenceMap` compares the rows.
 
-**Cost:** A new [encoding of index blocks](../../docs/formats/storage.md), behind the gate `IndexedOrigins`: one varint for each block of loaded rows, and 8 bytes for each node of a buffer.
+**Cost:** A new [encoding of index blocks](../../docs/internals/formats/storage.md), behind the gate `IndexedOrigins`: one varint for each block of loaded rows, and 8 bytes for each node of a buffer.
 Tables without loaded rows are unchanged. A table that was written before cluster version 5 gains the origins when it is next rewritten.

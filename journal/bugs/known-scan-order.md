@@ -63,7 +63,7 @@ confirms its leadership again, and looks up to its latest timestamp. Looking onl
 A model-labelled second reading found that the proof shows what a fix costs, and not that none exists. The fix gives up property 2, but only for a read whose keys change.
 
 From cluster version 5, every latest read of several shards makes one strict attempt. For a scan, the floor poll is its first round. If the check fails, the leaders
-[suspend their commits](../../docs/architecture.md#a-read) until all of them stamp above the read's timestamp. The limit is on Raft's commit index, so it covers
+[suspend their commits](../../docs/internals/architecture.md#a-read) until all of them stamp above the read's timestamp. The limit is on Raft's commit index, so it covers
 acknowledgements, gets, followers and feeds alike.
 
 | Hazard | Rule | Test that fails without it |

@@ -12,7 +12,7 @@ State: fixed
 **Cause.** Index and term identify an entry, and the generation orders descriptors, only while no committed entry is lost. A recovery
 reused terms, generations and replica IDs, and nothing told a replica that one had happened without it.
 
-**Fix.** An election that relies on a permit begins an epoch, as [the architecture](../../docs/architecture.md#restarts-and-old-disks)
+**Fix.** An election that relies on a permit begins an epoch, as [the architecture](../../docs/internals/architecture.md#restarts-and-old-disks)
 describes. The epoch is the high part of the term and of the generation, so splits, snapshots, the directory's records and the caches
 of old clients follow it without a new field. It is at least the time in seconds, which was meant to order two recoveries that know nothing of
 each other; [lineages](epoch-wrong-clock.md) do that instead. Until the recovery is committed, Raft compares logs below the commit index if the leader's term is of another epoch.

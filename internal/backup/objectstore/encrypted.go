@@ -15,7 +15,7 @@ import (
 	"github.com/minio/sio"
 )
 
-// The layout is specified in docs/formats/repository.md.
+// The layout is specified in docs/internals/formats/repository.md.
 const (
 	encryptedMagic                          = "TDMKENC1"
 	keyIDOffset, saltOffset, checksumOffset = 8, 16, 48

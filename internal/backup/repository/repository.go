@@ -1,4 +1,4 @@
-// Package repository reads and writes the ledger and the data files in an object store, as docs/formats/repository.md
+// Package repository reads and writes the ledger and the data files in an object store, as docs/internals/formats/repository.md
 // specifies. Its functions block. The store's exclusive creation of files is the only coordination between writers.
 package repository
 

@@ -15,7 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
-// The rows of the system shards, as specified in docs/formats/receipts.md. One range delete over rowPrefix expires them all by age.
+// The rows of the system shards, as specified in docs/internals/formats/receipts.md. One range delete over rowPrefix expires them all by age.
 const (
 	rowPrefix         = identity.DirectoryEndKey + "/"
 	receiptPrefix     = rowPrefix + "by-id/"         // PARTITION/PURGE_ID/PART: shardpb.Receipt, with some of the spans or keys

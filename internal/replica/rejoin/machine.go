@@ -11,7 +11,7 @@
 // It stops being Current when it sees that another copy of its disk has rejoined (copies.go).
 //
 // The package is a pure state machine, without I/O, clocks, randomness or a Raft implementation.
-// docs/architecture.md has the state diagram, and journal/rejoin.md the reasons for each rule.
+// docs/internals/architecture.md has the state diagram, and journal/rejoin.md the reasons for each rule.
 package rejoin
 
 import (

@@ -24,7 +24,7 @@ const (
 	// IdentityFileName is the name of the identity file in the data directory.
 	IdentityFileName = "IDENTITY"
 	// identityFormatVersion covers the whole directory: a release refuses a higher one before it opens any other file.
-	// Raising it prevents a rollback, so the formats after the baseline follow the cluster version instead: see docs/compatibility.md.
+	// Raising it prevents a rollback, so the formats after the baseline follow the cluster version instead: see docs/internals/compatibility.md.
 	identityFormatVersion = 7
 )
 

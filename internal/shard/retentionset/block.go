@@ -40,7 +40,7 @@ func (summary *ClassSummary) addSummary(added ClassSummary) {
 	}
 }
 
-// block is one or more consecutive policies, which are read in place. docs/formats/entries.md has the encoding.
+// block is one or more consecutive policies, which are read in place. docs/internals/formats/entries.md has the encoding.
 type block struct {
 	// segment is a shardpb.Metadata whose only content is data.
 	segment *lsm.MetadataSegment

@@ -21,7 +21,7 @@ const (
 	flagHasNames = 1 << 63
 )
 
-// block is one or more consecutive seals, which are read in place. docs/formats/entries.md has the encoding.
+// block is one or more consecutive seals, which are read in place. docs/internals/formats/entries.md has the encoding.
 type block struct {
 	// segment is a shardpb.Metadata whose only content is data.
 	segment     *lsm.MetadataSegment

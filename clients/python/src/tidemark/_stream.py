@@ -1,4 +1,4 @@
-"""The client stream, which serves frequent reads and writes for a fraction of gRPC's CPU time. docs/formats/client-stream.md has it."""
+"""The client stream, which serves frequent reads and writes for a fraction of gRPC's CPU time. docs/internals/formats/client-stream.md has it."""
 
 import socket
 import threading
