@@ -7,10 +7,11 @@ import (
 
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/backup/repository"
-	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/purge/clockhistory"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
+	"github.com/wilvane/tidemark/internal/version"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -26,9 +27,9 @@ type expirer struct {
 	// startTime and nextTime are the monotonic times of the last and the next pass.
 	startTime, nextTime time.Duration
 	err                 error
-	// cleared and heldThrough are the result of the last pass.
-	cleared     *directorypb.Watermarks
-	heldThrough uint64
+	// result has the fields of the attachment that the last pass has determined, or is nil.
+	result *backuppb.Attachment
+	states receipt.BackupStateWriter
 }
 
 type fileListing struct {
@@ -123,7 +124,7 @@ func (expirer *expirer) removeFiles(writer *ledgerWriter, listing *fileListing) 
 	opened, ownRuns := writer.ledger.Repository, writer.bases.listUnpublishedRuns()
 	var abandoned []repository.Stream
 	var heldThrough uint64
-	remaining := watermark.NewBuilder(hlc.MaxTimestamp)
+	remaining, held := watermark.NewBuilder(hlc.MaxTimestamp), watermark.NewBuilder(hlc.MaxTimestamp)
 	remaining.AddAllKeys(listing.expired.LowestRemaining)
 	_ = writer.runBlocking(func() error {
 		abandoned = slices.DeleteFunc(writer.ledger.SelectUnpublishedBases(listing.streams), func(stream repository.Stream) bool {
@@ -138,20 +139,21 @@ func (expirer *expirer) removeFiles(writer *ledgerWriter, listing *fileListing) 
 		}
 		for _, run := range slices.Concat(ownRuns, writer.ledger.State.Catalog.Runs) {
 			if repository.Stream(run.Stream).IsBase() && run.StartTimestamp < run.EndTimestamp {
-				remaining.AddSpan(run.Span.GetKeySpan(), hlc.Timestamp(run.StartTimestamp))
+				held.AddSpan(run.Span.GetKeySpan(), hlc.Timestamp(run.StartTimestamp))
 				heldThrough = max(heldThrough, run.EndTimestamp)
 			}
 		}
 		return nil
 	})
 	writer.startTask(func(task *task) {
-		var cleared *directorypb.Watermarks
+		history := receipt.BackupHistory{HeldThrough: hlc.Timestamp(heldThrough)}
 		err := task.runBlocking(func() error {
-			cleared = encodeWatermarks(watermark.ComputeMin(remaining.BuildMap(), listing.erased))
+			history.Held = held.BuildMap()
+			history.Cleared = watermark.ComputeMin(remaining.BuildMap(), history.Held, listing.erased)
 			return cmp.Or(opened.RemoveExpiredFiles(listing.expired), opened.RemoveStreams(abandoned), listing.err)
 		})
 		if err == nil {
-			expirer.cleared, expirer.heldThrough = cleared, heldThrough
+			expirer.storeHistory(task.Service, history)
 		}
 		expirer.finishPass(task, err)
 	})
@@ -187,18 +189,19 @@ func (task *task) removeExpiredFiles(target *backuppb.Attachment) error {
 	})
 }
 
-// encodeWatermarks returns a lower bound of marks that takes at most a quarter of a setting.
-func encodeWatermarks(marks watermark.Map) *directorypb.Watermarks {
-	for _, bound := range []watermark.Map{marks, marks.Coarsen()} {
-		if encoded := directorypb.NewWatermarks(bound); encoded.SizeVT() <= directory.MaxSettingBytes/4 {
-			return encoded
-		}
+// storeHistory sets result once the receipts have what the spans of history say. The attachment stores no span, whose bounds may be purged.
+func (expirer *expirer) storeHistory(service *Service, history receipt.BackupHistory) {
+	result := &backuppb.Attachment{HeldThrough: uint64(history.HeldThrough)}
+	if !version.StoredReceiptStates.IsEnabled(service.Directory.GetClusterVersion()) {
+		result.Cleared, expirer.result = encodeWatermarks(history.Cleared), result
+		return
 	}
-	return directorypb.NewWatermarks(watermark.Map{Base: marks.GetLowest()})
+	result.Cleared, result.ClearedBase = &directorypb.Watermarks{Base: uint64(history.Cleared.GetLowest())}, uint64(history.Cleared.Base)
+	expirer.states.StoreStates(service.Purges.Receipts, history, func() { expirer.result = result })
 }
 
 func (expirer *expirer) describeFiles(attachment *backuppb.Attachment) {
-	if expirer.cleared != nil {
-		attachment.Cleared, attachment.HeldThrough = expirer.cleared, expirer.heldThrough
+	if result := expirer.result; result != nil {
+		attachment.Cleared, attachment.ClearedBase, attachment.HeldThrough = result.Cleared, result.ClearedBase, result.HeldThrough
 	}
 }

@@ -32,7 +32,7 @@ func (service *Service) GetBackupState() *receipt.BackupState {
 	return &receipt.BackupState{
 		URL: attached.Url, Keep: time.Duration(attached.Schedule.KeepSeconds) * time.Second, IsFenced: attachment.Status.IsFenced,
 		LedgerTimestamp: hlc.Timestamp(attached.LedgerTimestamp), HeldThrough: hlc.Timestamp(attachment.HeldThrough),
-		Cleared: attachment.Cleared.ToMap(),
+		Cleared: attachment.Cleared.ToMap(), ClearedBase: hlc.Timestamp(attachment.ClearedBase),
 	}
 }
 

@@ -26,7 +26,7 @@ func (directory *Directory) newMergeService() *merge.Service {
 		Liveness: options.Liveness, Store: options.Store, Random: options.Random, Logger: options.Logger,
 		Routes: options.Routes, SystemRoutes: options.SystemRoutes,
 		RecoveryTimestamp: hlc.Timestamp(options.Recoveries.GetLastPlan().GetStartTimestamp()),
-		GetMergeSequence:  directory.getMergeSequence, GetWatermarks: directory.GetWatermarks,
+		GetMergeSequence:  directory.getMergeSequence, GetWatermarks: directory.getReachedWatermarks,
 		SplitAtKey: func(routes *routing.Cache, key []byte, done func(*pb.Error)) {
 			directory.splitAtKey(routes, key, nil, done)
 		},

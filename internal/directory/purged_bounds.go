@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wilvane/tidemark/internal/directory/catalog"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -12,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store/scheduler"
+	"github.com/wilvane/tidemark/internal/version"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -27,8 +29,8 @@ type boundEraser struct {
 	*Directory
 	// limits is at most the watermarks of the files at the last updateLimits, so a purge that has marked a bound since is above it.
 	limits watermark.Map
-	// lastCluster holds the cluster's watermarks at the last updateLimits.
-	lastCluster watermark.Map
+	// lastRecord is the cluster record at the last updateLimits.
+	lastRecord *directorypb.ClusterRecord
 	// isOutdated is set if a replica may have merged since.
 	isOutdated bool
 	// requestedTimestamp and erasedThrough are the fields of Report.
@@ -101,7 +103,7 @@ func (eraser *boundEraser) updateLimits() {
 	for _, target := range eraser.catalog.GetCluster().GetBoundErasureTargets() {
 		pass.eraseFromNode(hlc.Timestamp(target))
 	}
-	eraser.lastCluster = pass.cluster
+	eraser.lastRecord = eraser.catalog.GetCluster()
 	eraser.limits = watermark.ComputeMin(pass.builder.BuildMap(), store.Watermarks.GetWatermarks())
 	store.Erasure.SetEarlyTargets(pass.targets)
 	if eraser.requestedTimestamp > previousRequest || eraser.erasedThrough > previousErasedThrough {
@@ -187,10 +189,10 @@ func (pass *boundPass) requestClusterErasure(state *shard.State, bound *shardpb.
 	} else if progress.recordSequence == 0 {
 		progress.recordSequence = pass.getMergeSequence(state.Descriptor)
 	}
-	if hasRemovableStep(pass.cluster, state, bound) {
+	if hasRemovableStep(pass.catalog.GetCluster(), state, bound) {
 		return false
 	}
-	if hasRemovableStep(pass.lastCluster, state, bound) {
+	if hasRemovableStep(pass.lastRecord, state, bound) {
 		progress.stepRemovalSequence = pass.catalog.Get(catalog.GetClusterKey()).GetSequence()
 	}
 	if progress.recordSequence == 0 {
@@ -201,12 +203,12 @@ func (pass *boundPass) requestClusterErasure(state *shard.State, bound *shardpb.
 	return pass.catalog.GetCluster().GetBoundsErasedThrough() >= timestamp
 }
 
-// hasRemovableStep reports whether cluster differs within the shard, so that it stores the key of a merged bound, and whether a round can
-// level it under the limit of bound. Any limit that prevents this belongs to an earlier purge, so the waits form no cycle.
-func hasRemovableStep(cluster watermark.Map, state *shard.State, bound *shardpb.RemovedBound) bool {
+// hasRemovableStep reports whether the watermarks of record differ within the shard, so that they store the key of a merged bound.
+// A leveling removes that step whatever the limits are. Without levelings, it counts only if a round can remove it under the limit of bound.
+func hasRemovableStep(record *directorypb.ClusterRecord, state *shard.State, bound *shardpb.RemovedBound) bool {
 	span := state.Descriptor.GetKeySpan()
-	highest := cluster.GetHighestIn(span)
-	return !state.Descriptor.GetShardID().IsSystem() && cluster.GetLowestIn(span) < highest && highest < hlc.Timestamp(bound.PurgeTimestamp)
+	return !state.Descriptor.GetShardID().IsSystem() && record.HasStepIn(span) &&
+		(version.StoredReceiptStates.IsEnabled(record.GetVersion()) || record.GetWatermarkMap().GetHighestIn(span) < hlc.Timestamp(bound.PurgeTimestamp))
 }
 
 // eraseFromNode erases the bounds that were removed through timestamp. The directory keeps its replaced rows for GetMinSystemHistory,

@@ -193,6 +193,9 @@ func (reporter *reporter) makeNodeReport(totals *directorypb.NodeSummary) *direc
 		Erasure:    reporter.erasure.GetReport(),
 		Watermarks: directorypb.NewWatermarks(reporter.refineWatermarks(current)), Retention: options.Retention,
 	}
+	if evident, differs := options.Store.Watermarks.GetEvidentWatermarks(hlc.MaxTimestamp); differs {
+		report.EvidentWatermarks = directorypb.NewWatermarks(evident)
+	}
 	report.Summary.BootId += reporter.restoreCount
 	report.Summary.HasStalledCopy = reporter.hasStalledCopy()
 	report.BoundsErasedThrough, report.RequestedBoundErasure = reporter.bounds.erasedThrough, reporter.bounds.requestedTimestamp

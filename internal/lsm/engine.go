@@ -217,9 +217,10 @@ func (engine *Engine) listFiles() error {
 		return fmt.Errorf("list directory %s: %w", engine.options.Directory, err)
 	}
 	engine.files.files, engine.files.untrimmed = map[table.Number]*tableFile{}, map[table.Number]bool{}
+	engine.files.absent = map[table.Number]hlc.Timestamp{}
 	for _, name := range names {
 		if number, isTable := table.ParseFileName(name); isTable {
-			engine.files.addRecoveredFile(number, 0)
+			engine.files.indexWatermark(engine.files.addRecoveredFile(number, 0))
 		}
 	}
 	engine.kept.isPresent.Store(slices.Contains(names, damagedManifestName))
@@ -229,14 +230,14 @@ func (engine *Engine) listFiles() error {
 	return nil
 }
 
-// addRecoveredFile returns the file with this number. erasedThrough applies only if the set does not have it yet.
+// addRecoveredFile returns the file with this number. If the set does not have it yet, it is absent until indexWatermark.
 func (set *fileSet) addRecoveredFile(number table.Number, erasedThrough hlc.Timestamp) *tableFile {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	if set.files[number] == nil {
 		set.files[number] = &tableFile{number: number, erasedThrough: erasedThrough}
 		set.lastNumber = max(set.lastNumber, number)
-		set.indexWatermark(set.files[number])
+		set.absent[number] = erasedThrough
 	}
 	return set.files[number]
 }

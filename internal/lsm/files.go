@@ -46,6 +46,8 @@ type fileSet struct {
 	lastNumber table.Number
 	// watermarks has the keys and erasedThrough of each of files.
 	watermarks watermark.Index[table.Number]
+	// absent has the watermark of each of files that a checkpoint names, but the directory lacked. It may return.
+	absent map[table.Number]hlc.Timestamp
 	// untrimmed holds the files that may have data of another revision than the one in files.
 	untrimmed map[table.Number]bool
 	// isFrozen is set once the manifest's durable contents are unknown.
@@ -78,6 +80,7 @@ func (set *fileSet) acquireFile(file *tableFile, erasedThrough hlc.Timestamp) {
 
 // indexWatermark follows each change of the file's keys or erasedThrough. The caller holds mutex.
 func (set *fileSet) indexWatermark(file *tableFile) {
+	delete(set.absent, file.number)
 	oldest := cmp.Or(set.files[file.number].previous, set.files[file.number])
 	set.watermarks.SetFile(file.number, oldest.keys, oldest.erasedThrough)
 }
@@ -106,6 +109,9 @@ func (set *fileSet) addWatermarks(builder *watermark.Builder) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	set.watermarks.AddToBuilder(builder)
+	for _, erasedThrough := range set.absent {
+		builder.AddPresumed(erasedThrough)
+	}
 }
 
 func (set *fileSet) listObsoleteFiles(checkpoints *manifest.Manifest) []*tableFile {
@@ -161,6 +167,7 @@ func (engine *Engine) unlinkFilesLocked() error {
 	for _, file := range obsolete {
 		delete(set.files, file.number)
 		delete(set.untrimmed, file.number)
+		delete(set.absent, file.number)
 		set.watermarks.RemoveFile(file.number)
 	}
 	return nil

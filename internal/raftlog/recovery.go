@@ -59,6 +59,7 @@ func (log *Log) recoverFiles() error {
 		if err != nil {
 			return fmt.Errorf("%w; %w", cause, err)
 		}
+		source.endsAtWitness = log.endsAtWitness(live)
 		if err := log.options.OnDataLoss(cause); err != nil {
 			return err
 		}

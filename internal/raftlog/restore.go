@@ -22,6 +22,8 @@ type restoreSource struct {
 	lowestTimestamp hlc.Timestamp
 	// isIntact is set if the generation is one run of this node's segments.
 	isIntact bool
+	// endsAtWitness is the result of Log.endsAtWitness for a generation that this Open has set aside.
+	endsAtWitness bool
 }
 
 // readGeneration replays every run of replayed. It changes no file.

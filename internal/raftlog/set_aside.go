@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 // A segment that is missing or incomplete may return, and the others may hold the last copy of a write. After a loss, Open
@@ -95,7 +96,10 @@ func (log *Log) adoptSources(sources []*restoreSource) error {
 	log.countSlots()
 	for _, source := range sources {
 		if log.setAsideTimestamp = min(log.setAsideTimestamp, source.lowestTimestamp); !source.isIntact {
-			log.setAsideTimestamp, log.uncutSegments = 0, append(log.uncutSegments, source.segments...)
+			log.hasUnreadSetAside, log.uncutSegments = true, append(log.uncutSegments, source.segments...)
+			if !source.endsAtWitness {
+				log.setAsideTimestamp = 0
+			}
 		} else if err := log.cutStaleBytes(source.segments); err != nil {
 			return err
 		}
@@ -149,7 +153,33 @@ func (log *Log) writeBatchesDurably() error {
 func (log *Log) HasSetAsideFiles() bool { return len(log.setAsideNames) > 0 }
 
 // GetSetAsideTimestamp is GetLowestTimestamp for those files. It is zero if a part of them cannot be read.
-func (log *Log) GetSetAsideTimestamp() hlc.Timestamp { return log.setAsideTimestamp }
+func (log *Log) GetSetAsideTimestamp() hlc.Timestamp {
+	if log.hasUnreadSetAside {
+		return 0
+	}
+	return log.setAsideTimestamp
+}
+
+// AddWatermarks adds the log's files to builder. Unreadable parts suggest an old disk unless the witness has excluded that.
+func (log *Log) AddWatermarks(builder *watermark.Builder) {
+	builder.AddAllKeys(min(log.GetLowestTimestamp(), log.setAsideTimestamp))
+	if log.hasUnreadSetAside {
+		builder.AddPresumed(0)
+	}
+}
+
+// endsAtWitness reports whether the last segment of damaged has the last batch that was synced, so that it is no old copy.
+func (log *Log) endsAtWitness(damaged generation) bool {
+	numbers := damaged.listSegmentNumbers()
+	if log.options.Witness == nil || len(numbers) == 0 {
+		return false
+	}
+	var last decodedSegment
+	last.decodeFile(log.options.FS, log.getPath(numbers[len(numbers)-1], segmentSuffix))
+	lineage, sequence := log.options.Witness.Load()
+	return lineage != 0 && last.Lineage == lineage &&
+		(last.FirstSequence+last.BatchCount > sequence || containsLaterBatch(last.data[last.ValidBytes:], last.Salt, sequence-1))
+}
 
 // GetSetAsidePins returns the groups that have entries in those files.
 func (log *Log) GetSetAsidePins() (pins []Pin) {
@@ -201,7 +231,7 @@ func (log *Log) PlanSetAsideRemoval() (task func() error, finish func()) {
 	}
 	return task, func() {
 		log.setAsideNames = slices.DeleteFunc(log.setAsideNames, func(name string) bool { return !isKept(name) })
-		log.setAsideTimestamp, log.uncutSegments = keptTimestamp, nil
+		log.setAsideTimestamp, log.hasUnreadSetAside, log.uncutSegments = keptTimestamp, false, nil
 		for _, removed := range removedSegments {
 			delete(log.setAsideSegments, removed.header.Number)
 		}

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // The absent node has had a replica on only one side of the bound. It returns long after the merge, and 15 s before the deadline.
@@ -28,7 +26,7 @@ func TestPurgedBoundIsErasedSoonAfterAnAbsentNodeReturns(t *testing.T) {
 		require.False(t, scenario.isErasedAfter(receipt, scenario.erasureDeadline/2))
 		require.False(t, scenario.hasBound(key))
 		isErased := scenario.isErasedAfter(receipt, scenario.erasureDeadline/2)
-		assert.True(knownbug.ExpectFailure(t, "absent-node-delays-erasure"), isErased, "%v", scenario.describeErasure(receipt).Delays)
+		assert.True(t, isErased, "%v", scenario.describeErasure(receipt).Delays)
 		scenario.requireErasure(receipt)
 		require.Zero(t, scenario.countKey(key))
 	})

@@ -264,7 +264,7 @@ func TestOverdueBoundsLeaveTheStoredWatermarks(t *testing.T) {
 			}
 		})
 	}
-	assert.Zero(knownbug.ExpectFailure(t, "known-bound-in-watermarks"), keyCount)
+	assert.Zero(t, keyCount)
 }
 
 // The report of a follower that has not yet applied the leader's decision arrives after it.

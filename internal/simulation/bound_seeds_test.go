@@ -14,6 +14,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/node"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // deletedBound is the key of a row that is written once, becomes a shard bound, and is deleted.
@@ -21,7 +22,7 @@ type deletedBound struct {
 	key []byte
 	// commit is that of an acknowledged delete, or zero.
 	commit uint64
-	// isInWatermarks shows the open bug known-bound-in-watermarks, which has its own test.
+	// isInWatermarks is set if the key was in the watermarks below version.StoredReceiptStates, which cannot always remove it.
 	isInWatermarks bool
 }
 
@@ -99,6 +100,9 @@ func runBoundSeed(seed uint64) (erasedCount int, _ error) {
 	searchedThrough := cluster.observed.erasedThrough
 	searchRepeatedly = func() {
 		for _, observer := range cluster.listRunning() {
+			if version.StoredReceiptStates.IsEnabled(observer.node.Directory.GetClusterVersion()) {
+				continue
+			}
 			for _, span := range observer.node.Directory.GetWatermarks().Lagging {
 				for _, bound := range bounds {
 					bound.isInWatermarks = bound.isInWatermarks || bytes.Equal(span.Start, bound.key) || bytes.Equal(span.End, bound.key)

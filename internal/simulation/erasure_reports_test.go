@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/purge/receipt"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -44,10 +42,7 @@ func (scenario *scenario) getErasureTime(erasedPurge *pb.Purge) hlc.Timestamp {
 	gateway := scenario.machines[0]
 	progress, failure := scenario.getErasureProgress(gateway)
 	require.Nil(scenario.t, failure)
-	catalog := receipt.Catalog{ServeSystem: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
-		return scenario.serveSystemRequest(gateway, request)
-	}}
-	erased, err := catalog.RecordErasureTime(scenario.t.Context(), erasedPurge, progress)
+	erased, err := scenario.newCatalogOn(gateway).RecordErasureTime(scenario.t.Context(), erasedPurge, progress)
 	require.NoError(scenario.t, err)
 	return erased
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -53,14 +52,12 @@ func (scenario *scenario) servePurge(gateway *machine, write *pb.WriteRequest) *
 
 func (scenario *scenario) getPurgeState(gateway *machine, purgeID string) pb.PurgeState {
 	scenario.runFor(time.Second)
-	catalog := receipt.Catalog{ServeSystem: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
-		return scenario.serveSystemRequest(gateway, request)
-	}}
+	catalog := scenario.newCatalogOn(gateway)
 	receipt, err := catalog.FindByID(scenario.t.Context(), purgeID)
 	require.NoError(scenario.t, err)
 	progress, failure := scenario.getErasureProgress(gateway)
 	require.Nil(scenario.t, failure)
-	progress.DescribeErasure(receipt)
+	require.NoError(scenario.t, catalog.DescribeErasure(scenario.t.Context(), progress, receipt))
 	return receipt.State
 }
 

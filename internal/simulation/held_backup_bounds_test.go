@@ -10,7 +10,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // countBoundOfHeldBackup holds the prefix of a row, releases it and purges it, with one base during or after the hold.
@@ -50,5 +49,5 @@ func TestBaseWithHeldHistoryKeepsNoPurgedBoundOnTheNodes(t *testing.T) {
 	t.Parallel()
 	require.Zero(t, countBoundOfHeldBackup(t, false), "a base after the release")
 	prefixCount := countBoundOfHeldBackup(t, true)
-	assert.Zero(knownbug.ExpectFailure(t, "held-base-keeps-bound"), prefixCount)
+	assert.Zero(t, prefixCount)
 }

@@ -58,7 +58,12 @@ func (scenario *scenario) describeErasure(receipt *pb.Purge) *pb.Purge {
 	progress, failure := scenario.getErasureProgress(scenario.listRunning()[0])
 	require.Nil(scenario.t, failure)
 	described := &pb.Purge{Spans: receipt.Spans, CommitTimestamp: receipt.CommitTimestamp}
-	progress.DescribeErasure(described)
+	if !progress.NeedsStoredStates(described) {
+		progress.DescribeErasure(described)
+		return described
+	}
+	described.Id = scenario.findReceiptAt(receipt.CommitTimestamp).GetId()
+	require.NoError(scenario.t, scenario.newCatalog().DescribeErasure(scenario.t.Context(), progress, described))
 	return described
 }
 

@@ -12,18 +12,23 @@ import (
 
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/raftlog"
 )
 
 func TestDamagedDiskKeepsOtherPurgesErased(t *testing.T) {
 	t.Parallel()
-	for bugName, test := range map[string]struct {
+	corruptByte := func(disk *memfs.FS, name string, offset int) { disk.Corrupt(name, int64(offset)) }
+	for name, test := range map[string]struct {
 		extension string
 		damage    func(disk *memfs.FS, name string, offset int)
+		// losesWitness is the open bug.
+		losesWitness bool
 	}{
-		"missing-held-table-reverts-receipts": {".table", func(disk *memfs.FS, name string, _ int) { replaceFile(disk, name, nil) }},
-		"damaged-log-reverts-receipts":        {".log", func(disk *memfs.FS, name string, offset int) { disk.Corrupt(name, int64(offset)) }},
+		"missing table":              {".table", func(disk *memfs.FS, name string, _ int) { replaceFile(disk, name, nil) }, false},
+		"damaged log":                {".log", corruptByte, false},
+		"damaged log after a reboot": {".log", corruptByte, true},
 	} {
-		t.Run(bugName, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			scenario := startScenario(t, 1, configureHeldNeighbor)
 			scenario.holdFirstShard()
 			damaged, put := scenario.machines[4], scenario.makePut(2)
@@ -41,6 +46,10 @@ func TestDamagedDiskKeepsOtherPurgesErased(t *testing.T) {
 
 			scenario.damaged[damaged.id] = true
 			damaged.kill(time.Millisecond)
+			var reporter assert.TestingT = t
+			if test.losesWitness {
+				damaged.witness, reporter = new(raftlog.MemoryWitness), knownbug.ExpectFailure(t, "damaged-log-reverts-receipts")
+			}
 			disk, value := damaged.copyDisk(), put.Mutations[0].Value[:len(marker{})]
 			damaged.disk, damaged.isCorrupt = disk, true
 			names := slices.DeleteFunc(disk.ListFiles(), func(name string) bool {
@@ -50,7 +59,7 @@ func TestDamagedDiskKeepsOtherPurgesErased(t *testing.T) {
 			test.damage(disk, names[0], bytes.Index(disk.ReadFile(names[0]), value))
 			scenario.runFor(10 * time.Second)
 			scenario.requireErasure(receipt)
-			assert.Equal(knownbug.ExpectFailure(t, bugName), expected, scenario.getErasureTime(receipt))
+			assert.Equal(reporter, expected, scenario.getErasureTime(receipt))
 		})
 	}
 }

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // The absent node leaves a step at the bound. The merged shard then takes over a neighbor whose watermark has passed the purge.
@@ -34,6 +32,6 @@ func TestLaterMergeKeepsNoWatermarkStepAtAPurgedBound(t *testing.T) {
 		for stepCount := 0; !scenario.isErasedAfter(receipt, time.Second); stepCount++ {
 			require.Less(t, stepCount, 100, "the purge is not erased")
 		}
-		assert.Zero(knownbug.ExpectFailure(t, "later-merge-keeps-bound"), scenario.countKey(key))
+		assert.Zero(t, scenario.countKey(key))
 	})
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -25,14 +26,28 @@ func (scenario *scenario) serveSystemRequest(gateway *machine, request *pb.Reque
 	return response, nil
 }
 
-func (scenario *scenario) listReceiptNames(gateway *machine, request *pb.ListPurgesRequest) (names []string, expiredThrough uint64) {
+func (scenario *scenario) newCatalogOn(gateway *machine) *receipt.Catalog {
 	var mutex sync.Mutex
-	catalog := receipt.Catalog{ServeSystem: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
+	return &receipt.Catalog{ServeSystem: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		return scenario.serveSystemRequest(gateway, request)
 	}}
-	page, err := catalog.List(scenario.t.Context(), request)
+}
+
+// findReceiptAt returns the published receipt with the commit timestamp commit, or nil.
+func (scenario *scenario) findReceiptAt(commit uint64) *pb.Purge {
+	request := &pb.ListPurgesRequest{CommittedAfter: commit - 1, PageToken: fmt.Sprintf("%016x", commit+1)}
+	page, err := scenario.newCatalog().List(scenario.t.Context(), request)
+	require.NoError(scenario.t, err)
+	if len(page.Purges) == 0 {
+		return nil
+	}
+	return page.Purges[0]
+}
+
+func (scenario *scenario) listReceiptNames(gateway *machine, request *pb.ListPurgesRequest) (names []string, expiredThrough uint64) {
+	page, err := scenario.newCatalogOn(gateway).List(scenario.t.Context(), request)
 	require.NoError(scenario.t, err)
 	for _, receipt := range page.Purges {
 		names = append(names, receipt.Name)

@@ -1,10 +1,8 @@
 package simulation
 
 import (
-	"context"
 	"errors"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -42,12 +40,7 @@ func (cluster *backupCluster) finishRestore() {
 }
 
 func (scenario *scenario) newCatalog() *receipt.Catalog {
-	var worldMutex sync.Mutex // A list reads concurrently.
-	return &receipt.Catalog{ServeSystem: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
-		worldMutex.Lock()
-		defer worldMutex.Unlock()
-		return scenario.serveSystemRequest(scenario.listRunning()[0], request)
-	}}
+	return scenario.newCatalogOn(scenario.listRunning()[0])
 }
 
 // giveUpNamedPurge loses the purge "job" in a recovery, after the ledger has it. It returns once the successor writes the repository.

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // configureMergeAfterFirstRound lets the merge of a purged bound coincide with the first erasure rounds.
@@ -58,5 +57,5 @@ func TestAttachmentKeepsNoWatermarkStepAtAMergedBound(t *testing.T) {
 		require.NoError(t, scenario.failure)
 		keyCount += scenario.countKey(key)
 	}
-	assert.Zero(knownbug.ExpectFailure(t, "known-bound-in-watermarks"), keyCount)
+	assert.Zero(t, keyCount)
 }

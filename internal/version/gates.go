@@ -94,6 +94,8 @@ var GatedFields = map[string]Gate{
 
 	"tidemark.directory.v1.CacheFile.horizon": RouteTree,
 
+	"tidemark.directory.v1.ClusterRecord.leveled_spans": StoredReceiptStates,
+
 	"tidemark.shard.v1.RemovedBound.is_recorded":     BoundPrefixes,
 	"tidemark.shard.v1.MergeStep.KIND_MARK_BOUNDARY": BoundPrefixes,
 

@@ -18,4 +18,6 @@ const (
 	LeaderZones Gate = 7
 	// UndoHolds lets the owner of an undo's hold read the timestamps that were within the history at its creation.
 	UndoHolds Gate = 7
+	// StoredReceiptStates lets receipts store the states for which the directory kept watermarks with spans.
+	StoredReceiptStates Gate = 7
 )

@@ -103,6 +103,38 @@ func (marks Map) Widen(widenSpan func(keyspan.Span) keyspan.Span) Map {
 	return ComputeMin(maps...)
 }
 
+// LowerSpan returns marks with at most timestamp for the keys of span.
+func (marks Map) LowerSpan(span keyspan.Span, timestamp hlc.Timestamp) Map {
+	return ComputeMin(marks, Map{Base: hlc.MaxTimestamp, Lagging: []Span{{span, timestamp}}})
+}
+
+// RaiseSpan returns marks with at least timestamp, which does not exceed the base, for the keys of span.
+func (marks Map) RaiseSpan(span keyspan.Span, timestamp hlc.Timestamp) Map {
+	inside := Map{Base: timestamp}
+	if len(span.Start) > 0 {
+		inside.Lagging = append(inside.Lagging, Span{Span: keyspan.Span{End: span.Start}})
+	}
+	if len(span.End) > 0 {
+		inside.Lagging = append(inside.Lagging, Span{Span: keyspan.Span{Start: span.End}})
+	}
+	return ComputeMax(marks, inside)
+}
+
+// ListAbove returns, in key order, the spans in which marks exceed other, with their watermarks in marks.
+func (marks Map) ListAbove(other Map) []Span {
+	return combineMaps(marks, other, func(own, lower hlc.Timestamp) hlc.Timestamp {
+		if own > lower {
+			return own
+		}
+		return hlc.MaxTimestamp
+	}).Lagging
+}
+
+// HasStepIn reports whether the watermarks differ within span, so that marks store a key of it other than its start.
+func (marks Map) HasStepIn(span keyspan.Span) bool {
+	return marks.GetLowestIn(span) < marks.GetHighestIn(span)
+}
+
 // ComputeMin returns each key's lowest watermark in maps.
 func ComputeMin(maps ...Map) Map {
 	switch len(maps) {
@@ -153,6 +185,8 @@ func listBounds(left, right Map) [][]byte {
 type Builder struct {
 	bound, base hlc.Timestamp
 	lagging     []Span
+	// OmitsPresumed disables AddPresumed, and HasPresumed records a call of it.
+	OmitsPresumed, HasPresumed bool
 }
 
 // NewBuilder returns a builder that keeps only the spans whose watermark is below bound. The others
@@ -173,6 +207,13 @@ func (builder *Builder) AddSpan(span keyspan.Span, timestamp hlc.Timestamp) {
 		builder.lagging = append(builder.lagging, Span{span, timestamp})
 	} else {
 		builder.AddAllKeys(timestamp)
+	}
+}
+
+// AddPresumed adds a damaged file that may hold any key, but is no evidence of an old disk: it delays only further erasure.
+func (builder *Builder) AddPresumed(timestamp hlc.Timestamp) {
+	if builder.HasPresumed = true; !builder.OmitsPresumed {
+		builder.AddSpan(keyspan.Span{}, timestamp)
 	}
 }
 

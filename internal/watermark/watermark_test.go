@@ -58,6 +58,11 @@ func TestMapMatchesAnArrayOfKeys(t *testing.T) {
 			isBelow = isBelow || leftValues[index] < rightValues[index]
 		}
 		require.Equal(t, isBelow, left.IsBelow(right))
+		lower := ComputeMin(left, Map{Base: hlc.MaxTimestamp, Lagging: right.Lagging}).LowerSpan(makeSpan(1, 3), 2)
+		for _, span := range left.ListAbove(lower) {
+			lower = lower.RaiseSpan(span.Span, span.Timestamp)
+		}
+		require.Equal(t, left, lower)
 	})
 }
 

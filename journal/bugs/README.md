@@ -11,7 +11,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A named purge that was refused after an abort kept its name and cutoff](aborted-purge-keeps-name.md) | fixed |
 | [A file that was absent for one start erased the intact log](absent-file-erases-log.md) | fixed |
 | [During a remount, receipts say that no backup has their rows](absent-mount-clears-receipts.md) | fixed |
-| [After an absent node returns, a purged bound waits for a whole system history](absent-node-delays-erasure.md) | open |
+| [After an absent node returns, a purged bound waits for a whole system history](absent-node-delays-erasure.md) | fixed |
 | [A stopped node delays the receipts of keys that it never held](absent-node-delays-other-receipts.md) | open |
 | [A shard stays unavailable after its only node accepts the loss of a table](accepted-loss-dead-shard.md) | open |
 | [An unfinished cross-shard write keeps its purged values while a shard has no quorum](acknowledged-value-stays.md) | partly fixed |
@@ -84,7 +84,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [Cutoffs wait behind the large multi-gets of their connection](cutoff-behind-large-reads.md) | fixed |
 | [Cutoffs waited behind the large writes of their connection](cutoff-behind-writes.md) | fixed |
 | [A few default cutoffs time out when a heavy load changes](cutoff-timeouts-after-a-preload.md) | open |
-| [One damaged byte in a node's log returns every erased receipt to `committed`](damaged-log-reverts-receipts.md) | open |
+| [One damaged byte in a node's log returns every erased receipt to `committed`](damaged-log-reverts-receipts.md) | partly fixed |
 | [A damaged replica made an earlier recovery replace a later one](damaged-replica-changes-history.md) | fixed |
 | [One span without a base prevented the restore of the cluster](dead-shard-blocks-cluster-restore.md) | fixed |
 | [A live undo waited for every shard](dead-shard-blocks-live-undo.md) | fixed |
@@ -212,7 +212,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [The rerun of a batch whose puts a restore had lost answered `Already run`](half-applied-batch.md) | fixed |
 | [A policy that a recovery had left in only some shards could not be set again if it began in a lost shard](half-applied-policy-cannot-be-set-again.md) | fixed |
 | [Leadership passes through each node that has lost the repository, so a disaster loses over 30 s](handover-chain-exceeds-loss-bound.md) | fixed |
-| [The nodes keep the bounds of a held span for as long as its backup](held-base-keeps-bound.md) | open |
+| [The nodes keep the bounds of a held span for as long as its backup](held-base-keeps-bound.md) | fixed |
 | [The claim of a named purge expires before its receipt](held-claim-expired.md) | fixed |
 | [Another user's hold turns a feed's history error into a denial](held-feed-permission-denied.md) | fixed |
 | [A flush of a held shard lowers the watermark of every key](held-flush-regression.md) | fixed |
@@ -298,7 +298,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [The key of a row that a point delete removed stays a bound](known-bound-after-point-delete.md) | fixed |
 | [A purged key stays a bound if the span gets a newer row](known-bound-in-busy-span.md) | fixed |
 | [The receipts of a retention policy keep the key of a removed row](known-bound-in-policy-receipt.md) | open |
-| [A purged bound stays in the stored watermarks](known-bound-in-watermarks.md) | partly fixed |
+| [A purged bound stays in the stored watermarks](known-bound-in-watermarks.md) | fixed |
 | [A neighbor's load job lets a purge be erased before its bound](known-bound-under-job.md) | fixed |
 | [An add between a purge's cutoff and its commit keeps the purged adds in the counter](known-counter-keeps-purged-adds.md) | unfixable |
 | [One cut link between a leader and a follower stops erasure](known-cut-link.md) | fixed |
@@ -334,7 +334,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A leader with refused files handed over too late, and slow calls moved healthy leaders](late-retry-exceeds-loss-bound.md) | fixed |
 | [A node that starts late after an outage makes a step of the clocks remove young rows](late-survivor-removes-young-rows.md) | fixed |
 | [A hold that keeps none of a purge's rows can keep its receipt from being erased](later-hold-blocks-bound-erasure.md) | fixed |
-| [A later merge ends the wait for a watermark step, so the purged bound stays after `erased`](later-merge-keeps-bound.md) | open |
+| [A later merge ends the wait for a watermark step, so the purged bound stays after `erased`](later-merge-keeps-bound.md) | fixed |
 | [A latest read fails with BELOW_GC_THRESHOLD after a long stall](latest-read-below-gc-threshold.md) | fixed |
 | [After a change of the directory's leader, `verify` fails for files that have expired](leader-change-fails-verify.md) | fixed |
 | [With a short `--every`, changes of the directory's leader kept the last keys from getting a base](leader-changes-starve-last-keys.md) | fixed |
@@ -399,7 +399,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [Two wrong clocks moved the timestamps ahead for good](minority-clocks.md) | fixed |
 | [Without the directory, a restarted voter refused the child of a split that it had missed](missed-child-directory.md) | fixed |
 | [A three-node cluster with one node down stops serving when a second restarts](missing-clock-reference.md) | fixed |
-| [A held shard's missing table returns the erased receipts of other spans to `committed`](missing-held-table-reverts-receipts.md) | open |
+| [A held shard's missing table returns the erased receipts of other spans to `committed`](missing-held-table-reverts-receipts.md) | fixed |
 | [With `--allow-missing`, `--undo` of an earlier purge succeeded and returned no row](missing-span-accepts-earlier-undo.md) | fixed |
 | [With `--allow-missing`, the undo of a later purge in the missing span succeeded without a row](missing-span-accepts-later-undo.md) | fixed |
 | [A running node did not notice that its tables were gone](missing-table-undetected.md) | fixed |

@@ -1,11 +1,6 @@
 # After an absent node returns, a purged bound waits for a whole system history
 
-State: open
-
-- Group: Erasure and access
-- Trigger: A node with a replica on only one side of a purged bound is down until shortly before the deadline
-- Effect: The purge is erased late, by up to about 4.5 hours with the defaults; the receipt says so
-- Workaround: With the defaults, start the node within 19 hours of the purge
+State: fixed
 
 **Found by:** a model tester of the fixes for watermarks and the ledger, on real processes. The fix of [known-bound-in-watermarks](known-bound-in-watermarks.md) (`2e0d2f2d`) caused it.
 
@@ -24,7 +19,7 @@ By calculation, the added wait is 4.5 hours with the defaults, so an outage that
 **Cause:** `ComputeAbsentWatermarks` lets only the side that the node never held advance, which stores a step at the bound. No round can level it until the node returns.
 `requestClusterErasure` asks for no target meanwhile, so the system history starts after the return. Before that fix, it elapsed during the outage.
 
-**Fix:** None was attempted, for lack of time. The fix that caused it stays, because a false `erased` was worse than a late one.
-Left to try: for a target at the step's removal, do not wait a whole system history for the cluster record alone.
+**Fix:** From cluster version 7 the directory [levels the merged shard](../stored-receipt-states.md) during the outage, so the system history elapses then.
+If a hold made that side lag before the outage, the step still waits for the node.
 
-**Test:** `TestPurgedBoundIsErasedSoonAfterAnAbsentNodeReturns` in `internal/simulation` is expected to fail.
+**Test:** `TestPurgedBoundIsErasedSoonAfterAnAbsentNodeReturns` in `internal/simulation`.

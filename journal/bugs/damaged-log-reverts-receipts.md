@@ -1,9 +1,9 @@
 # One damaged byte in a node's log returns every erased receipt to `committed`
 
-State: open
+State: partly fixed
 
 - Group: Erasure and access
-- Trigger: A node starts with a damaged log segment
+- Trigger: A node starts with a damaged log segment after a reboot, or restarts again before the repair
 - Effect: Every erased purge is `committed` until the repair, and is then dated late
 - Workaround: Keep the first `erased_timestamp` as evidence
 
@@ -14,8 +14,10 @@ and was dated after its deadline once the log was repaired, in three of three ru
 
 **Cause:** Segments with an unreadable part get the watermark 0, because the unread entries may be of any age. The directory takes that for an old disk.
 
-**Fix:** None was built. The segment's valid batches do not date the rest, which can be from an earlier use of the file. [The missing table](missing-held-table-reverts-receipts.md) has what is left to try.
+**Fix:** If the last segment has the batch that the witness names, the log is no old copy, and its unreadable part [delays only further erasure](../stored-receipt-states.md).
 
-**Test:** The expected failure `TestDamagedDiskKeepsOtherPurgesErased` in `internal/simulation`.
+**What is left:** Without a witness nothing dates that part, which can be from an earlier use of the file. Left to try: store the log's watermark in each segment's header.
+
+**Test:** `TestDamagedDiskKeepsOtherPurgesErased` in `internal/simulation`. Its case with a reboot is expected to fail.
 
 **Cost:** None.

@@ -1,11 +1,6 @@
 # The nodes keep the bounds of a held span for as long as its backup
 
-State: open
-
-- Group: Erasure and access
-- Trigger: A base is taken under a hold, the hold is released, and its span is purged
-- Effect: The hold's bounds stay in the nodes' files until that base expires
-- Workaround: Hold a span whose bounds name no person, or wait for `--keep`.
+State: fixed
 
 **Found by:** a model review of the siblings of [released-hold-keeps-key](released-hold-keeps-key.md), and reproduced in the simulation.
 
@@ -15,9 +10,9 @@ With the base after the release, they had none. No value remains.
 **Cause:** The directory's `Attachment.cleared` lists the span of each base with held history, so that only the purges of that span name the repository. By reading, the span stays until the base
 expires, which is within `--keep` of the release. The repository has the rows themselves until then.
 
-**Fix:** None yet. An attempt stored one timestamp for all keys, which left no key. But every purge since the hold's timestamp would then name the repository, and keep its receipt, until that base expires.
-Dropping only the spans of released holds would make receipts name a repository that they had already left. Left to try: record in each receipt's rows that it has left the repository.
+**Fix:** From cluster version 7 the attachment has no span, and [each receipt stores](../stored-receipt-states.md) that it has left the repository.
+An earlier attempt stored only one timestamp, so every purge since the hold named the repository until that base expired.
 
-**Test:** `TestBaseWithHeldHistoryKeepsNoPurgedBoundOnTheNodes` in `internal/simulation`, which is expected to fail.
+**Test:** `TestBaseWithHeldHistoryKeepsNoPurgedBoundOnTheNodes` and `TestReceiptLeavesTheBackupsBesideAHeldBase` in `internal/simulation`.
 
-**Cost:** None.
+**Cost:** Under a legal hold, one empty row for each purge.

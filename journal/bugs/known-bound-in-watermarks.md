@@ -1,11 +1,6 @@
 # A purged bound stays in the stored watermarks
 
-State: partly fixed
-
-- Group: Erasure and access
-- Trigger: Adjacent shard bounds are deleted at different times and their erasure is late, or a repository is attached and a shard beside the bound lags behind its oldest file until the merge
-- Effect: The directory keeps those key prefixes for up to a deadline after `erased`
-- Workaround: Wait one more erasure deadline.
+State: fixed
 
 **Found by:** a model tester of deletions, and later by a search of the disks under random faults.
 
@@ -30,20 +25,19 @@ Only the limit of an earlier purge can prevent that round, so the waits form no 
 
 On real processes, 3 of 80 trials had the key before, and 0 of 80 after.
 
-**What remains:**
+**What remained,** until [receipts stored their states](../stored-receipt-states.md) in cluster version 7. That closed the first three, and narrowed the last:
 
 - Adjacent bounds that were deleted at different times and are overdue. Part of the merged shard is then already past the earlier purge, so its replicas do not wait.
   An attempt held each shard until its replaced records were erased. No file then had a key in 2,000 seeds. But overdue bounds went one after the other, each in a system history,
   and three seeds missed their progress timeout, so it was undone. Lowering one side would return erased purges to `committed`.
-  Left to try: keep the state `erased` in each receipt's rows, so that a side can be lowered.
 - With a repository, the expirer copies the step to `Attachment.cleared` if the lagging shard is behind the oldest file, and replaces it only in its next pass: 6 of 30 seeds.
   An attempt copied only the lowest watermark, which left no key. But one hold or absent node would then make all later receipts name the repository, so it was undone.
   Waiting for the next pass would let a failing repository delay `erased`.
 - One bound, if the merged shard [merges again](later-merge-keeps-bound.md) with one that is past the purge while a node is down.
 - By reading, the replicas remember the levelling record only in memory, so the key can stay if all of them restart between that record and their next report.
 
-**Test:** `TestStoredWatermarksKeepNoDeletedBound` and `TestWatermarkStepAtAMergedBoundIsErasedBeforeItsPurge` in `internal/simulation`.
-`TestOverdueBoundsLeaveTheStoredWatermarks` and `TestAttachmentKeepsNoWatermarkStepAtAMergedBound` are expected to fail.
+**Test:** `TestStoredWatermarksKeepNoDeletedBound`, `TestWatermarkStepAtAMergedBoundIsErasedBeforeItsPurge`, `TestOverdueBoundsLeaveTheStoredWatermarks` and
+`TestAttachmentKeepsNoWatermarkStepAtAMergedBound` in `internal/simulation`.
 
 **Cost:** If the merged shard has a step, the system history starts only after the round that levels it. The mean time of erasure in the runs above changed by less than 0.2 s.
 If an absent node keeps the step, that whole history follows its return, and [the erasure can be late](absent-node-delays-erasure.md): 26 to 28 s more with `--history 20s`, and by calculation 4.5 hours with the defaults.

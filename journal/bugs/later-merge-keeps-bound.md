@@ -1,11 +1,6 @@
 # A later merge ends the wait for a watermark step, so the purged bound stays after `erased`
 
-State: open
-
-- Group: Erasure and access
-- Trigger: A node is down past a purge's deadline, the purged bound is merged away, and that shard merges again with one that is past the purge
-- Effect: The directory's files and each node's `directory-cache` keep that key after `erased`
-- Workaround: Wait one more erasure deadline.
+State: fixed
 
 **Found by:** a model tester of the fixes for watermarks and the ledger, on real processes. The fix of [known-bound-in-watermarks](known-bound-in-watermarks.md) did not cause it, but misses it: `6eb0c2a0` has it too (1 of 1 runs).
 
@@ -16,6 +11,6 @@ It stayed for about 21 s with a deadline of 30 s. That showed in 3 of 3 runs, an
 **Cause:** `hasRemovableStep` requires the highest watermark of the whole current shard to be below the purge. After the second merge it is not, although the step at the purged bound remains.
 The replicas take that for the step's removal, and ask for a target. Only the round that reports `erased` levels the record.
 
-**Fix:** None was attempted, for lack of time. Left to try: while a `RemovedBound` is not erased, refuse a merge with a shard whose watermark is above the purge, unless that merge removes a purged bound itself.
+**Fix:** From cluster version 7 the directory [levels the merged shard](../stored-receipt-states.md), so the replicas wait for every step, whatever its height.
 
-**Test:** `TestLaterMergeKeepsNoWatermarkStepAtAPurgedBound` in `internal/simulation` is expected to fail.
+**Test:** `TestLaterMergeKeepsNoWatermarkStepAtAPurgedBound` in `internal/simulation`.

@@ -34,6 +34,8 @@ type Attachment struct {
 	Status   *tidemarkpb.BackupStatus `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
 	// No file of the repository has, or can get, history of a key from below its watermark.
 	Cleared *directorypb.Watermarks `protobuf:"bytes,5,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	// If not zero, cleared has no spans, and each receipt through this timestamp stores whether it has left the repository.
+	ClearedBase uint64 `protobuf:"fixed64,135,opt,name=cleared_base,json=clearedBase,proto3" json:"cleared_base,omitempty"`
 	// A caller increments the first. The second reaches it once the ledger has the marks that preceded that.
 	RequestedSyncCount uint64 `protobuf:"varint,6,opt,name=requested_sync_count,json=requestedSyncCount,proto3" json:"requested_sync_count,omitempty"`
 	FinishedSyncCount  uint64 `protobuf:"varint,7,opt,name=finished_sync_count,json=finishedSyncCount,proto3" json:"finished_sync_count,omitempty"`
@@ -114,6 +116,13 @@ func (x *Attachment) GetCleared() *directorypb.Watermarks {
 		return x.Cleared
 	}
 	return nil
+}
+
+func (x *Attachment) GetClearedBase() uint64 {
+	if x != nil {
+		return x.ClearedBase
+	}
+	return 0
 }
 
 func (x *Attachment) GetRequestedSyncCount() uint64 {
@@ -953,14 +962,15 @@ var File_internal_backup_backuppb_work_proto protoreflect.FileDescriptor
 
 const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\n" +
-	"#internal/backup/backuppb/work.proto\x12\x12tidemark.backup.v1\x1a\x1capi/tidemarkpb/backups.proto\x1a\x17api/tidemarkpb/kv.proto\x1a%internal/backup/backuppb/backup.proto\x1a.internal/directory/directorypb/directory.proto\"\xc5\x04\n" +
+	"#internal/backup/backuppb/work.proto\x12\x12tidemark.backup.v1\x1a\x1capi/tidemarkpb/backups.proto\x1a\x17api/tidemarkpb/kv.proto\x1a%internal/backup/backuppb/backup.proto\x1a.internal/directory/directorypb/directory.proto\"\xe9\x04\n" +
 	"\n" +
 	"Attachment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rrepository_id\x18\x02 \x01(\x06R\frepositoryId\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x121\n" +
 	"\x06status\x18\x04 \x01(\v2\x19.tidemark.v1.BackupStatusR\x06status\x12;\n" +
-	"\acleared\x18\x05 \x01(\v2!.tidemark.directory.v1.WatermarksR\acleared\x120\n" +
+	"\acleared\x18\x05 \x01(\v2!.tidemark.directory.v1.WatermarksR\acleared\x12\"\n" +
+	"\fcleared_base\x18\x87\x01 \x01(\x06R\vclearedBase\x120\n" +
 	"\x14requested_sync_count\x18\x06 \x01(\x04R\x12requestedSyncCount\x12.\n" +
 	"\x13finished_sync_count\x18\a \x01(\x04R\x11finishedSyncCount\x12!\n" +
 	"\fheld_through\x18\b \x01(\x06R\vheldThrough\x124\n" +

@@ -53,6 +53,14 @@ func (m *Attachment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClearedBase != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClearedBase))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xb9
+	}
 	if m.MergedSettingsClusterId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MergedSettingsClusterId))
@@ -1040,6 +1048,9 @@ func (m *Attachment) SizeVT() (n int) {
 	if m.MergedSettingsClusterId != 0 {
 		n += 10
 	}
+	if m.ClearedBase != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1632,6 +1643,16 @@ func (m *Attachment) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MergedSettingsClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 135:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearedBase", wireType)
+			}
+			m.ClearedBase = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClearedBase = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -3627,6 +3648,16 @@ func (m *Attachment) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MergedSettingsClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 135:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearedBase", wireType)
+			}
+			m.ClearedBase = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClearedBase = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

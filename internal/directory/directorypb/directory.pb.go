@@ -660,8 +660,10 @@ type ClusterRecord struct {
 	BoundsErasedThrough uint64 `protobuf:"fixed64,62,opt,name=bounds_erased_through,json=boundsErasedThrough,proto3" json:"bounds_erased_through,omitempty"`
 	// The higher values, in ascending order, that purges wait for.
 	BoundErasureTargets []uint64 `protobuf:"fixed64,63,rep,packed,name=bound_erasure_targets,json=boundErasureTargets,proto3" json:"bound_erasure_targets,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Disjoint and in key order. Some keys of each span have had its timestamp as their watermark, until a leveling lowered that.
+	LeveledSpans  []*SpanWatermark `protobuf:"bytes,135,rep,name=leveled_spans,json=leveledSpans,proto3" json:"leveled_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -767,6 +769,13 @@ func (x *ClusterRecord) GetBoundsErasedThrough() uint64 {
 func (x *ClusterRecord) GetBoundErasureTargets() []uint64 {
 	if x != nil {
 		return x.BoundErasureTargets
+	}
+	return nil
+}
+
+func (x *ClusterRecord) GetLeveledSpans() []*SpanWatermark {
+	if x != nil {
+		return x.LeveledSpans
 	}
 	return nil
 }
@@ -1856,10 +1865,12 @@ type Report struct {
 	Descriptors []*tidemarkpb.ShardDescriptor `protobuf:"bytes,8,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
 	Hints       []*LeaderHint                 `protobuf:"bytes,9,rep,name=hints,proto3" json:"hints,omitempty"`
 	// The usages that changed since the previous report.
-	Usages     []*ShardUsage   `protobuf:"bytes,10,rep,name=usages,proto3" json:"usages,omitempty"`
-	Erasure    *ErasureReport  `protobuf:"bytes,11,opt,name=erasure,proto3" json:"erasure,omitempty"`
-	Watermarks *Watermarks     `protobuf:"bytes,13,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
-	Retention  *RetentionFlags `protobuf:"bytes,14,opt,name=retention,proto3" json:"retention,omitempty"`
+	Usages     []*ShardUsage  `protobuf:"bytes,10,rep,name=usages,proto3" json:"usages,omitempty"`
+	Erasure    *ErasureReport `protobuf:"bytes,11,opt,name=erasure,proto3" json:"erasure,omitempty"`
+	Watermarks *Watermarks    `protobuf:"bytes,13,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	// Set if watermarks presume the age of damaged files: those without them. Only these can show an old disk.
+	EvidentWatermarks *Watermarks     `protobuf:"bytes,135,opt,name=evident_watermarks,json=evidentWatermarks,proto3" json:"evident_watermarks,omitempty"`
+	Retention         *RetentionFlags `protobuf:"bytes,14,opt,name=retention,proto3" json:"retention,omitempty"`
 	// The service before service_id, and the node's last hint_sequence of it.
 	PreviousServiceId    uint64 `protobuf:"fixed64,15,opt,name=previous_service_id,json=previousServiceId,proto3" json:"previous_service_id,omitempty"`
 	PreviousHintSequence uint64 `protobuf:"varint,16,opt,name=previous_hint_sequence,json=previousHintSequence,proto3" json:"previous_hint_sequence,omitempty"`
@@ -1988,6 +1999,13 @@ func (x *Report) GetWatermarks() *Watermarks {
 	return nil
 }
 
+func (x *Report) GetEvidentWatermarks() *Watermarks {
+	if x != nil {
+		return x.EvidentWatermarks
+	}
+	return nil
+}
+
 func (x *Report) GetRetention() *RetentionFlags {
 	if x != nil {
 		return x.Retention
@@ -2037,6 +2055,60 @@ func (x *Report) GetRequestedBoundErasure() uint64 {
 	return 0
 }
 
+// LevelWatermarks gives each of spans the lowest of its watermarks.
+type LevelWatermarks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spans []*tidemarkpb.Span     `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The receipts in spans that these watermarks cover store that they are erased.
+	Confirmed     *Watermarks `protobuf:"bytes,2,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LevelWatermarks) Reset() {
+	*x = LevelWatermarks{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LevelWatermarks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LevelWatermarks) ProtoMessage() {}
+
+func (x *LevelWatermarks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LevelWatermarks.ProtoReflect.Descriptor instead.
+func (*LevelWatermarks) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *LevelWatermarks) GetSpans() []*tidemarkpb.Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *LevelWatermarks) GetConfirmed() *Watermarks {
+	if x != nil {
+		return x.Confirmed
+	}
+	return nil
+}
+
 // ErasureEvidence is what the service knows of the nodes' files.
 type ErasureEvidence struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2045,13 +2117,15 @@ type ErasureEvidence struct {
 	Nodes []*NodeEvidence `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// As in ClusterRecord.
 	EndedRegressions []*EndedRegression `protobuf:"bytes,3,rep,name=ended_regressions,json=endedRegressions,proto3" json:"ended_regressions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if it exceeds cluster: that raised by ClusterRecord.leveled_spans.
+	Reached       *Watermarks `protobuf:"bytes,135,opt,name=reached,proto3" json:"reached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ErasureEvidence) Reset() {
 	*x = ErasureEvidence{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2137,7 @@ func (x *ErasureEvidence) String() string {
 func (*ErasureEvidence) ProtoMessage() {}
 
 func (x *ErasureEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2150,7 @@ func (x *ErasureEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureEvidence.ProtoReflect.Descriptor instead.
 func (*ErasureEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ErasureEvidence) GetCluster() *Watermarks {
@@ -2100,6 +2174,13 @@ func (x *ErasureEvidence) GetEndedRegressions() []*EndedRegression {
 	return nil
 }
 
+func (x *ErasureEvidence) GetReached() *Watermarks {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
+}
+
 type NodeEvidence struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -2110,14 +2191,16 @@ type NodeEvidence struct {
 	// The node is the last whose restart has voided an epoch, and no later epoch has had a result.
 	HasRestarted bool `protobuf:"varint,4,opt,name=has_restarted,json=hasRestarted,proto3" json:"has_restarted,omitempty"`
 	// The node is below its disk reserve. Release 0.12.0 and earlier leave it unset.
-	IsDiskFull    bool `protobuf:"varint,5,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	IsDiskFull bool `protobuf:"varint,5,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// As in Report.
+	Evident       *Watermarks `protobuf:"bytes,135,opt,name=evident,proto3" json:"evident,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeEvidence) Reset() {
 	*x = NodeEvidence{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2212,7 @@ func (x *NodeEvidence) String() string {
 func (*NodeEvidence) ProtoMessage() {}
 
 func (x *NodeEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2225,7 @@ func (x *NodeEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeEvidence.ProtoReflect.Descriptor instead.
 func (*NodeEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeEvidence) GetNodeId() uint32 {
@@ -2180,6 +2263,13 @@ func (x *NodeEvidence) GetIsDiskFull() bool {
 	return false
 }
 
+func (x *NodeEvidence) GetEvident() *Watermarks {
+	if x != nil {
+		return x.Evident
+	}
+	return nil
+}
+
 type PeerLoad struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -2192,7 +2282,7 @@ type PeerLoad struct {
 
 func (x *PeerLoad) Reset() {
 	*x = PeerLoad{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2294,7 @@ func (x *PeerLoad) String() string {
 func (*PeerLoad) ProtoMessage() {}
 
 func (x *PeerLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2307,7 @@ func (x *PeerLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerLoad.ProtoReflect.Descriptor instead.
 func (*PeerLoad) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PeerLoad) GetNodeId() uint32 {
@@ -2263,7 +2353,7 @@ type ClusterLoad struct {
 
 func (x *ClusterLoad) Reset() {
 	*x = ClusterLoad{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2365,7 @@ func (x *ClusterLoad) String() string {
 func (*ClusterLoad) ProtoMessage() {}
 
 func (x *ClusterLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2378,7 @@ func (x *ClusterLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterLoad.ProtoReflect.Descriptor instead.
 func (*ClusterLoad) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClusterLoad) GetNodeCount() uint32 {
@@ -2364,7 +2454,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2466,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2479,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{29}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Feed) GetServiceId() uint64 {
@@ -2525,7 +2615,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2627,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2640,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{30}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PageRequest) GetRecordSequence() uint64 {
@@ -2592,7 +2682,7 @@ type SetSettingRequest struct {
 
 func (x *SetSettingRequest) Reset() {
 	*x = SetSettingRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2694,7 @@ func (x *SetSettingRequest) String() string {
 func (*SetSettingRequest) ProtoMessage() {}
 
 func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2707,7 @@ func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{31}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetSettingRequest) GetSetting() *Setting {
@@ -2658,7 +2748,8 @@ type ServiceRequest struct {
 	GetErasureEvidence bool   `protobuf:"varint,11,opt,name=get_erasure_evidence,json=getErasureEvidence,proto3" json:"get_erasure_evidence,omitempty"`
 	FinishRecovery     bool   `protobuf:"varint,45,opt,name=finish_recovery,json=finishRecovery,proto3" json:"finish_recovery,omitempty"`
 	// Limit the cluster's watermarks to this timestamp.
-	LowerWatermarks uint64 `protobuf:"fixed64,100,opt,name=lower_watermarks,json=lowerWatermarks,proto3" json:"lower_watermarks,omitempty"`
+	LowerWatermarks uint64           `protobuf:"fixed64,100,opt,name=lower_watermarks,json=lowerWatermarks,proto3" json:"lower_watermarks,omitempty"`
+	LevelWatermarks *LevelWatermarks `protobuf:"bytes,135,opt,name=level_watermarks,json=levelWatermarks,proto3" json:"level_watermarks,omitempty"`
 	// Only confirm the records with a write.
 	ReadSequence bool `protobuf:"varint,40,opt,name=read_sequence,json=readSequence,proto3" json:"read_sequence,omitempty"`
 	// Fences the other field. With read_setting it is only checked, and alone it is only recorded.
@@ -2670,7 +2761,7 @@ type ServiceRequest struct {
 
 func (x *ServiceRequest) Reset() {
 	*x = ServiceRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2773,7 @@ func (x *ServiceRequest) String() string {
 func (*ServiceRequest) ProtoMessage() {}
 
 func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2786,7 @@ func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRequest.ProtoReflect.Descriptor instead.
 func (*ServiceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{32}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ServiceRequest) GetReport() *Report {
@@ -2810,6 +2901,13 @@ func (x *ServiceRequest) GetLowerWatermarks() uint64 {
 	return 0
 }
 
+func (x *ServiceRequest) GetLevelWatermarks() *LevelWatermarks {
+	if x != nil {
+		return x.LevelWatermarks
+	}
+	return nil
+}
+
 func (x *ServiceRequest) GetReadSequence() bool {
 	if x != nil {
 		return x.ReadSequence
@@ -2841,7 +2939,7 @@ type RouteLookup struct {
 
 func (x *RouteLookup) Reset() {
 	*x = RouteLookup{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2951,7 @@ func (x *RouteLookup) String() string {
 func (*RouteLookup) ProtoMessage() {}
 
 func (x *RouteLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2964,7 @@ func (x *RouteLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteLookup.ProtoReflect.Descriptor instead.
 func (*RouteLookup) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{33}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RouteLookup) GetKey() []byte {
@@ -2906,7 +3004,7 @@ type ServiceResponse struct {
 
 func (x *ServiceResponse) Reset() {
 	*x = ServiceResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3016,7 @@ func (x *ServiceResponse) String() string {
 func (*ServiceResponse) ProtoMessage() {}
 
 func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3029,7 @@ func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceResponse.ProtoReflect.Descriptor instead.
 func (*ServiceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{34}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ServiceResponse) GetError() *tidemarkpb.Error {
@@ -3068,7 +3166,7 @@ type ShardOrder struct {
 
 func (x *ShardOrder) Reset() {
 	*x = ShardOrder{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3178,7 @@ func (x *ShardOrder) String() string {
 func (*ShardOrder) ProtoMessage() {}
 
 func (x *ShardOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3191,7 @@ func (x *ShardOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOrder.ProtoReflect.Descriptor instead.
 func (*ShardOrder) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{35}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardOrder) GetShardId() uint64 {
@@ -3163,7 +3261,7 @@ type LeadershipOffer struct {
 
 func (x *LeadershipOffer) Reset() {
 	*x = LeadershipOffer{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[36]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3273,7 @@ func (x *LeadershipOffer) String() string {
 func (*LeadershipOffer) ProtoMessage() {}
 
 func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[36]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3286,7 @@ func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadershipOffer.ProtoReflect.Descriptor instead.
 func (*LeadershipOffer) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{36}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LeadershipOffer) GetSource() *PeerLoad {
@@ -3230,7 +3328,7 @@ type AgentRequest struct {
 
 func (x *AgentRequest) Reset() {
 	*x = AgentRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[37]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3340,7 @@ func (x *AgentRequest) String() string {
 func (*AgentRequest) ProtoMessage() {}
 
 func (x *AgentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[37]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3353,7 @@ func (x *AgentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRequest.ProtoReflect.Descriptor instead.
 func (*AgentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{37}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AgentRequest) GetGetSummary() bool {
@@ -3340,7 +3438,7 @@ type AgentResponse struct {
 
 func (x *AgentResponse) Reset() {
 	*x = AgentResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[38]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3352,7 +3450,7 @@ func (x *AgentResponse) String() string {
 func (*AgentResponse) ProtoMessage() {}
 
 func (x *AgentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[38]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3365,7 +3463,7 @@ func (x *AgentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentResponse.ProtoReflect.Descriptor instead.
 func (*AgentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{38}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AgentResponse) GetError() *tidemarkpb.Error {
@@ -3407,7 +3505,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[39]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3419,7 +3517,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[39]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3432,7 +3530,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{39}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Absence) GetNodeId() uint32 {
@@ -3462,7 +3560,7 @@ type ShardExposure struct {
 
 func (x *ShardExposure) Reset() {
 	*x = ShardExposure{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[40]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3572,7 @@ func (x *ShardExposure) String() string {
 func (*ShardExposure) ProtoMessage() {}
 
 func (x *ShardExposure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[40]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3585,7 @@ func (x *ShardExposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardExposure.ProtoReflect.Descriptor instead.
 func (*ShardExposure) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{40}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ShardExposure) GetSpan() *tidemarkpb.Span {
@@ -3564,7 +3662,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xb8\x04\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x84\x05\n" +
 	"\rClusterRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\fnext_node_id\x18\x02 \x01(\rR\n" +
@@ -3579,7 +3677,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x17finished_recovery_count\x18. \x01(\rR\x15finishedRecoveryCount\x125\n" +
 	"\x17first_successor_node_id\x18/ \x01(\rR\x14firstSuccessorNodeId\x122\n" +
 	"\x15bounds_erased_through\x18> \x01(\x06R\x13boundsErasedThrough\x122\n" +
-	"\x15bound_erasure_targets\x18? \x03(\x06R\x13boundErasureTargetsJ\x04\b(\x10)J\x04\bG\x10H\"\xf9\x02\n" +
+	"\x15bound_erasure_targets\x18? \x03(\x06R\x13boundErasureTargets\x12J\n" +
+	"\rleveled_spans\x18\x87\x01 \x03(\v2$.tidemark.directory.v1.SpanWatermarkR\fleveledSpansJ\x04\b(\x10)J\x04\bG\x10H\"\xf9\x02\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x125\n" +
 	"\x04node\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\x04node\x122\n" +
@@ -3673,7 +3772,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0eprevious_epoch\x18\x02 \x01(\x06R\rpreviousEpoch\x129\n" +
 	"\x06lowest\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\x06lowest\x12\x1d\n" +
 	"\n" +
-	"service_id\x18\x04 \x01(\x06R\tserviceId\"\xae\a\n" +
+	"service_id\x18\x04 \x01(\x06R\tserviceId\"\x81\b\n" +
 	"\x06Report\x12<\n" +
 	"\asummary\x18\x01 \x01(\v2\".tidemark.directory.v1.NodeSummaryR\asummary\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3691,7 +3790,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\aerasure\x18\v \x01(\v2$.tidemark.directory.v1.ErasureReportR\aerasure\x12A\n" +
 	"\n" +
 	"watermarks\x18\r \x01(\v2!.tidemark.directory.v1.WatermarksR\n" +
-	"watermarks\x12C\n" +
+	"watermarks\x12Q\n" +
+	"\x12evident_watermarks\x18\x87\x01 \x01(\v2!.tidemark.directory.v1.WatermarksR\x11evidentWatermarks\x12C\n" +
 	"\tretention\x18\x0e \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretention\x12.\n" +
 	"\x13previous_service_id\x18\x0f \x01(\x06R\x11previousServiceId\x124\n" +
 	"\x16previous_hint_sequence\x18\x10 \x01(\x04R\x14previousHintSequence\x12)\n" +
@@ -3699,18 +3799,23 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\vneeds_pages\x18\x12 \x01(\bR\n" +
 	"needsPages\x122\n" +
 	"\x15bounds_erased_through\x18> \x01(\x06R\x13boundsErasedThrough\x126\n" +
-	"\x17requested_bound_erasure\x18? \x01(\x06R\x15requestedBoundErasureJ\x04\b\f\x10\rJ\x04\b(\x10)J\x04\b)\x10*\"\xde\x01\n" +
+	"\x17requested_bound_erasure\x18? \x01(\x06R\x15requestedBoundErasureJ\x04\b\f\x10\rJ\x04\b(\x10)J\x04\b)\x10*\"{\n" +
+	"\x0fLevelWatermarks\x12'\n" +
+	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12?\n" +
+	"\tconfirmed\x18\x02 \x01(\v2!.tidemark.directory.v1.WatermarksR\tconfirmed\"\x9c\x02\n" +
 	"\x0fErasureEvidence\x12;\n" +
 	"\acluster\x18\x01 \x01(\v2!.tidemark.directory.v1.WatermarksR\acluster\x129\n" +
 	"\x05nodes\x18\x02 \x03(\v2#.tidemark.directory.v1.NodeEvidenceR\x05nodes\x12S\n" +
-	"\x11ended_regressions\x18\x03 \x03(\v2&.tidemark.directory.v1.EndedRegressionR\x10endedRegressions\"\xee\x01\n" +
+	"\x11ended_regressions\x18\x03 \x03(\v2&.tidemark.directory.v1.EndedRegressionR\x10endedRegressions\x12<\n" +
+	"\areached\x18\x87\x01 \x01(\v2!.tidemark.directory.v1.WatermarksR\areached\"\xac\x02\n" +
 	"\fNodeEvidence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12=\n" +
 	"\breported\x18\x02 \x01(\v2!.tidemark.directory.v1.WatermarksR\breported\x12?\n" +
 	"\tregressed\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\tregressed\x12#\n" +
 	"\rhas_restarted\x18\x04 \x01(\bR\fhasRestarted\x12 \n" +
 	"\fis_disk_full\x18\x05 \x01(\bR\n" +
-	"isDiskFull\"\x85\x01\n" +
+	"isDiskFull\x12<\n" +
+	"\aevident\x18\x87\x01 \x01(\v2!.tidemark.directory.v1.WatermarksR\aevident\"\x85\x01\n" +
 	"\bPeerLoad\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12!\n" +
@@ -3752,7 +3857,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\rhint_sequence\x18\x05 \x01(\x04R\fhintSequenceJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"z\n" +
 	"\x11SetSettingRequest\x128\n" +
 	"\asetting\x18\x01 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12+\n" +
-	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xd6\a\n" +
+	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xaa\b\n" +
 	"\x0eServiceRequest\x125\n" +
 	"\x06report\x18\x01 \x01(\v2\x1d.tidemark.directory.v1.ReportR\x06report\x12=\n" +
 	"\bregister\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\bregister\x120\n" +
@@ -3773,7 +3878,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"readNodeId\x120\n" +
 	"\x14get_erasure_evidence\x18\v \x01(\bR\x12getErasureEvidence\x12'\n" +
 	"\x0ffinish_recovery\x18- \x01(\bR\x0efinishRecovery\x12)\n" +
-	"\x10lower_watermarks\x18d \x01(\x06R\x0flowerWatermarks\x12#\n" +
+	"\x10lower_watermarks\x18d \x01(\x06R\x0flowerWatermarks\x12R\n" +
+	"\x10level_watermarks\x18\x87\x01 \x01(\v2&.tidemark.directory.v1.LevelWatermarksR\x0flevelWatermarks\x12#\n" +
 	"\rread_sequence\x18( \x01(\bR\freadSequence\x125\n" +
 	"\x06change\x18) \x01(\v2\x1d.tidemark.directory.v1.ChangeR\x06change\x12H\n" +
 	"\x0elook_up_routes\x18\f \x01(\v2\".tidemark.directory.v1.RouteLookupR\flookUpRoutes\"\x1f\n" +
@@ -3854,7 +3960,7 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Founding)(nil),                       // 0: tidemark.directory.v1.Founding
 	(*Founder)(nil),                        // 1: tidemark.directory.v1.Founder
@@ -3881,113 +3987,121 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*LeaderHint)(nil),                     // 22: tidemark.directory.v1.LeaderHint
 	(*ErasureReport)(nil),                  // 23: tidemark.directory.v1.ErasureReport
 	(*Report)(nil),                         // 24: tidemark.directory.v1.Report
-	(*ErasureEvidence)(nil),                // 25: tidemark.directory.v1.ErasureEvidence
-	(*NodeEvidence)(nil),                   // 26: tidemark.directory.v1.NodeEvidence
-	(*PeerLoad)(nil),                       // 27: tidemark.directory.v1.PeerLoad
-	(*ClusterLoad)(nil),                    // 28: tidemark.directory.v1.ClusterLoad
-	(*Feed)(nil),                           // 29: tidemark.directory.v1.Feed
-	(*PageRequest)(nil),                    // 30: tidemark.directory.v1.PageRequest
-	(*SetSettingRequest)(nil),              // 31: tidemark.directory.v1.SetSettingRequest
-	(*ServiceRequest)(nil),                 // 32: tidemark.directory.v1.ServiceRequest
-	(*RouteLookup)(nil),                    // 33: tidemark.directory.v1.RouteLookup
-	(*ServiceResponse)(nil),                // 34: tidemark.directory.v1.ServiceResponse
-	(*ShardOrder)(nil),                     // 35: tidemark.directory.v1.ShardOrder
-	(*LeadershipOffer)(nil),                // 36: tidemark.directory.v1.LeadershipOffer
-	(*AgentRequest)(nil),                   // 37: tidemark.directory.v1.AgentRequest
-	(*AgentResponse)(nil),                  // 38: tidemark.directory.v1.AgentResponse
-	(*Absence)(nil),                        // 39: tidemark.directory.v1.Absence
-	(*ShardExposure)(nil),                  // 40: tidemark.directory.v1.ShardExposure
-	(tidemarkpb.NodeState)(0),              // 41: tidemark.v1.NodeState
-	(*tidemarkpb.Span)(nil),                // 42: tidemark.v1.Span
-	(*tidemarkpb.ShardDescriptor)(nil),     // 43: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Fence)(nil),               // 44: tidemark.v1.Fence
-	(*tidemarkpb.Route)(nil),               // 45: tidemark.v1.Route
-	(*tidemarkpb.NodeAddress)(nil),         // 46: tidemark.v1.NodeAddress
-	(*recoverypb.Plan)(nil),                // 47: tidemark.recovery.v1.Plan
-	(*tidemarkpb.SetNodeStateRequest)(nil), // 48: tidemark.v1.SetNodeStateRequest
-	(*tidemarkpb.PreSplitRequest)(nil),     // 49: tidemark.v1.PreSplitRequest
-	(*tidemarkpb.MoveReplicaRequest)(nil),  // 50: tidemark.v1.MoveReplicaRequest
-	(*tidemarkpb.Error)(nil),               // 51: tidemark.v1.Error
-	(*tidemarkpb.PreSplitResponse)(nil),    // 52: tidemark.v1.PreSplitResponse
-	(*tidemarkpb.DrainNodeRequest)(nil),    // 53: tidemark.v1.DrainNodeRequest
+	(*LevelWatermarks)(nil),                // 25: tidemark.directory.v1.LevelWatermarks
+	(*ErasureEvidence)(nil),                // 26: tidemark.directory.v1.ErasureEvidence
+	(*NodeEvidence)(nil),                   // 27: tidemark.directory.v1.NodeEvidence
+	(*PeerLoad)(nil),                       // 28: tidemark.directory.v1.PeerLoad
+	(*ClusterLoad)(nil),                    // 29: tidemark.directory.v1.ClusterLoad
+	(*Feed)(nil),                           // 30: tidemark.directory.v1.Feed
+	(*PageRequest)(nil),                    // 31: tidemark.directory.v1.PageRequest
+	(*SetSettingRequest)(nil),              // 32: tidemark.directory.v1.SetSettingRequest
+	(*ServiceRequest)(nil),                 // 33: tidemark.directory.v1.ServiceRequest
+	(*RouteLookup)(nil),                    // 34: tidemark.directory.v1.RouteLookup
+	(*ServiceResponse)(nil),                // 35: tidemark.directory.v1.ServiceResponse
+	(*ShardOrder)(nil),                     // 36: tidemark.directory.v1.ShardOrder
+	(*LeadershipOffer)(nil),                // 37: tidemark.directory.v1.LeadershipOffer
+	(*AgentRequest)(nil),                   // 38: tidemark.directory.v1.AgentRequest
+	(*AgentResponse)(nil),                  // 39: tidemark.directory.v1.AgentResponse
+	(*Absence)(nil),                        // 40: tidemark.directory.v1.Absence
+	(*ShardExposure)(nil),                  // 41: tidemark.directory.v1.ShardExposure
+	(tidemarkpb.NodeState)(0),              // 42: tidemark.v1.NodeState
+	(*tidemarkpb.Span)(nil),                // 43: tidemark.v1.Span
+	(*tidemarkpb.ShardDescriptor)(nil),     // 44: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Fence)(nil),               // 45: tidemark.v1.Fence
+	(*tidemarkpb.Route)(nil),               // 46: tidemark.v1.Route
+	(*tidemarkpb.NodeAddress)(nil),         // 47: tidemark.v1.NodeAddress
+	(*recoverypb.Plan)(nil),                // 48: tidemark.recovery.v1.Plan
+	(*tidemarkpb.SetNodeStateRequest)(nil), // 49: tidemark.v1.SetNodeStateRequest
+	(*tidemarkpb.PreSplitRequest)(nil),     // 50: tidemark.v1.PreSplitRequest
+	(*tidemarkpb.MoveReplicaRequest)(nil),  // 51: tidemark.v1.MoveReplicaRequest
+	(*tidemarkpb.Error)(nil),               // 52: tidemark.v1.Error
+	(*tidemarkpb.PreSplitResponse)(nil),    // 53: tidemark.v1.PreSplitResponse
+	(*tidemarkpb.DrainNodeRequest)(nil),    // 54: tidemark.v1.DrainNodeRequest
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: tidemark.directory.v1.Founding.founders:type_name -> tidemark.directory.v1.Founder
-	41, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
+	42, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
 	6,  // 2: tidemark.directory.v1.NodeRecord.regressed_watermarks:type_name -> tidemark.directory.v1.Watermarks
 	5,  // 3: tidemark.directory.v1.NodeRecord.retention:type_name -> tidemark.directory.v1.RetentionFlags
 	3,  // 4: tidemark.directory.v1.NodeRecord.faults:type_name -> tidemark.directory.v1.FaultPeriod
 	7,  // 5: tidemark.directory.v1.Watermarks.lagging:type_name -> tidemark.directory.v1.SpanWatermark
-	42, // 6: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
+	43, // 6: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
 	6,  // 7: tidemark.directory.v1.ClusterRecord.watermarks:type_name -> tidemark.directory.v1.Watermarks
 	4,  // 8: tidemark.directory.v1.ClusterRecord.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
-	2,  // 9: tidemark.directory.v1.Record.node:type_name -> tidemark.directory.v1.NodeRecord
-	43, // 10: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
-	8,  // 11: tidemark.directory.v1.Record.setting:type_name -> tidemark.directory.v1.Setting
-	9,  // 12: tidemark.directory.v1.Record.cluster:type_name -> tidemark.directory.v1.ClusterRecord
-	13, // 13: tidemark.directory.v1.Record.layout:type_name -> tidemark.directory.v1.Layout
-	11, // 14: tidemark.directory.v1.Record.fences:type_name -> tidemark.directory.v1.FenceLog
-	44, // 15: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
-	15, // 16: tidemark.directory.v1.Layout.cells:type_name -> tidemark.directory.v1.Cell
-	14, // 17: tidemark.directory.v1.Layout.links:type_name -> tidemark.directory.v1.CellLink
-	10, // 18: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
-	45, // 19: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
-	46, // 20: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
-	47, // 21: tidemark.directory.v1.Seed.recoveries:type_name -> tidemark.recovery.v1.Plan
-	17, // 22: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
-	20, // 23: tidemark.directory.v1.NodeSummary.verified_replicas:type_name -> tidemark.directory.v1.VerifiedReplica
-	6,  // 24: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
-	19, // 25: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
-	43, // 26: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
-	22, // 27: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
-	21, // 28: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
-	23, // 29: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
-	6,  // 30: tidemark.directory.v1.Report.watermarks:type_name -> tidemark.directory.v1.Watermarks
-	5,  // 31: tidemark.directory.v1.Report.retention:type_name -> tidemark.directory.v1.RetentionFlags
-	6,  // 32: tidemark.directory.v1.ErasureEvidence.cluster:type_name -> tidemark.directory.v1.Watermarks
-	26, // 33: tidemark.directory.v1.ErasureEvidence.nodes:type_name -> tidemark.directory.v1.NodeEvidence
-	4,  // 34: tidemark.directory.v1.ErasureEvidence.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
-	6,  // 35: tidemark.directory.v1.NodeEvidence.reported:type_name -> tidemark.directory.v1.Watermarks
-	6,  // 36: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
-	22, // 37: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
-	28, // 38: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
-	46, // 39: tidemark.directory.v1.Feed.sources:type_name -> tidemark.v1.NodeAddress
-	8,  // 40: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
-	24, // 41: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
-	2,  // 42: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
-	31, // 43: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
-	48, // 44: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
-	49, // 45: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
-	50, // 46: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
-	12, // 47: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
-	33, // 48: tidemark.directory.v1.ServiceRequest.look_up_routes:type_name -> tidemark.directory.v1.RouteLookup
-	51, // 49: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
-	17, // 50: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
-	29, // 51: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
-	52, // 52: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
-	19, // 53: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
-	21, // 54: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
-	10, // 55: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
-	2,  // 56: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
-	25, // 57: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
-	45, // 58: tidemark.directory.v1.ServiceResponse.routes:type_name -> tidemark.v1.Route
-	44, // 59: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
-	27, // 60: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
-	21, // 61: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
-	35, // 62: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
-	36, // 63: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
-	53, // 64: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
-	39, // 65: tidemark.directory.v1.AgentRequest.absences:type_name -> tidemark.directory.v1.Absence
-	51, // 66: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
-	19, // 67: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	40, // 68: tidemark.directory.v1.AgentResponse.shard_exposures:type_name -> tidemark.directory.v1.ShardExposure
-	42, // 69: tidemark.directory.v1.ShardExposure.span:type_name -> tidemark.v1.Span
-	42, // 70: tidemark.directory.v1.ShardExposure.exposed_span:type_name -> tidemark.v1.Span
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	7,  // 9: tidemark.directory.v1.ClusterRecord.leveled_spans:type_name -> tidemark.directory.v1.SpanWatermark
+	2,  // 10: tidemark.directory.v1.Record.node:type_name -> tidemark.directory.v1.NodeRecord
+	44, // 11: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
+	8,  // 12: tidemark.directory.v1.Record.setting:type_name -> tidemark.directory.v1.Setting
+	9,  // 13: tidemark.directory.v1.Record.cluster:type_name -> tidemark.directory.v1.ClusterRecord
+	13, // 14: tidemark.directory.v1.Record.layout:type_name -> tidemark.directory.v1.Layout
+	11, // 15: tidemark.directory.v1.Record.fences:type_name -> tidemark.directory.v1.FenceLog
+	45, // 16: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
+	15, // 17: tidemark.directory.v1.Layout.cells:type_name -> tidemark.directory.v1.Cell
+	14, // 18: tidemark.directory.v1.Layout.links:type_name -> tidemark.directory.v1.CellLink
+	10, // 19: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
+	46, // 20: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
+	47, // 21: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
+	48, // 22: tidemark.directory.v1.Seed.recoveries:type_name -> tidemark.recovery.v1.Plan
+	17, // 23: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
+	20, // 24: tidemark.directory.v1.NodeSummary.verified_replicas:type_name -> tidemark.directory.v1.VerifiedReplica
+	6,  // 25: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
+	19, // 26: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
+	44, // 27: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
+	22, // 28: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
+	21, // 29: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
+	23, // 30: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
+	6,  // 31: tidemark.directory.v1.Report.watermarks:type_name -> tidemark.directory.v1.Watermarks
+	6,  // 32: tidemark.directory.v1.Report.evident_watermarks:type_name -> tidemark.directory.v1.Watermarks
+	5,  // 33: tidemark.directory.v1.Report.retention:type_name -> tidemark.directory.v1.RetentionFlags
+	43, // 34: tidemark.directory.v1.LevelWatermarks.spans:type_name -> tidemark.v1.Span
+	6,  // 35: tidemark.directory.v1.LevelWatermarks.confirmed:type_name -> tidemark.directory.v1.Watermarks
+	6,  // 36: tidemark.directory.v1.ErasureEvidence.cluster:type_name -> tidemark.directory.v1.Watermarks
+	27, // 37: tidemark.directory.v1.ErasureEvidence.nodes:type_name -> tidemark.directory.v1.NodeEvidence
+	4,  // 38: tidemark.directory.v1.ErasureEvidence.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
+	6,  // 39: tidemark.directory.v1.ErasureEvidence.reached:type_name -> tidemark.directory.v1.Watermarks
+	6,  // 40: tidemark.directory.v1.NodeEvidence.reported:type_name -> tidemark.directory.v1.Watermarks
+	6,  // 41: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
+	6,  // 42: tidemark.directory.v1.NodeEvidence.evident:type_name -> tidemark.directory.v1.Watermarks
+	22, // 43: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
+	29, // 44: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
+	47, // 45: tidemark.directory.v1.Feed.sources:type_name -> tidemark.v1.NodeAddress
+	8,  // 46: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
+	24, // 47: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
+	2,  // 48: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
+	32, // 49: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
+	49, // 50: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
+	50, // 51: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
+	51, // 52: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
+	25, // 53: tidemark.directory.v1.ServiceRequest.level_watermarks:type_name -> tidemark.directory.v1.LevelWatermarks
+	12, // 54: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
+	34, // 55: tidemark.directory.v1.ServiceRequest.look_up_routes:type_name -> tidemark.directory.v1.RouteLookup
+	52, // 56: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
+	17, // 57: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
+	30, // 58: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
+	53, // 59: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
+	19, // 60: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
+	21, // 61: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
+	10, // 62: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
+	2,  // 63: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
+	26, // 64: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
+	46, // 65: tidemark.directory.v1.ServiceResponse.routes:type_name -> tidemark.v1.Route
+	45, // 66: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
+	28, // 67: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
+	21, // 68: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
+	36, // 69: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
+	37, // 70: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
+	54, // 71: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
+	40, // 72: tidemark.directory.v1.AgentRequest.absences:type_name -> tidemark.directory.v1.Absence
+	52, // 73: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
+	19, // 74: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
+	41, // 75: tidemark.directory.v1.AgentResponse.shard_exposures:type_name -> tidemark.directory.v1.ShardExposure
+	43, // 76: tidemark.directory.v1.ShardExposure.span:type_name -> tidemark.v1.Span
+	43, // 77: tidemark.directory.v1.ShardExposure.exposed_span:type_name -> tidemark.v1.Span
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -4001,7 +4115,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

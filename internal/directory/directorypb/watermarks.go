@@ -3,6 +3,7 @@ package directorypb
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -24,7 +25,7 @@ func (message *Watermarks) ToMap() watermark.Map {
 	return marks
 }
 
-// GetWatermarkMap returns the highest watermarks that the cluster has reached.
+// GetWatermarkMap returns the watermarks that all nodes have had together.
 func (cluster *ClusterRecord) GetWatermarkMap() watermark.Map {
 	if cluster.GetWatermarks() == nil {
 		return watermark.Map{Base: hlc.Timestamp(cluster.GetErasedThrough())}
@@ -32,9 +33,24 @@ func (cluster *ClusterRecord) GetWatermarkMap() watermark.Map {
 	return cluster.Watermarks.ToMap()
 }
 
-// SetWatermarkMap reverses GetWatermarkMap.
-func (cluster *ClusterRecord) SetWatermarkMap(marks watermark.Map) {
+// GetReachedMap returns GetWatermarkMap, raised by the leveled spans. Only an old disk is below it, and no erased purge above it.
+func (cluster *ClusterRecord) GetReachedMap() watermark.Map {
+	marks := cluster.GetWatermarkMap()
+	for _, leveled := range cluster.GetLeveledSpans() {
+		marks = marks.RaiseSpan(leveled.Span.GetKeySpan(), hlc.Timestamp(leveled.Timestamp))
+	}
+	return marks
+}
+
+// HasStepIn reports whether the record's watermarks store a key of span other than its start.
+func (cluster *ClusterRecord) HasStepIn(span keyspan.Span) bool {
+	return cluster.GetWatermarkMap().HasStepIn(span) || cluster.GetReachedMap().HasStepIn(span)
+}
+
+// SetWatermarkMaps reverses GetWatermarkMap and GetReachedMap. The base of reached is at most that of marks.
+func (cluster *ClusterRecord) SetWatermarkMaps(marks, reached watermark.Map) {
 	if cluster.ErasedThrough, cluster.Watermarks = uint64(marks.GetLowest()), nil; len(marks.Lagging) > 0 {
 		cluster.Watermarks = NewWatermarks(marks)
 	}
+	cluster.LeveledSpans = NewWatermarks(watermark.Map{Lagging: reached.ListAbove(marks)}).Lagging
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
-// Only a restore lowers the cluster's watermarks. A node that reports lower ones, as after its disk was
+// Only a restore lowers the watermarks that the cluster has reached. A node that reports lower ones, as after its disk was
 // restored, has regressed. Its record says so from before the report is answered, whatever becomes of
 // the node or the service, until a round that began later shows that no node has such files.
 
@@ -32,7 +32,7 @@ func (service *Service) lowerWatermarks(timestamp uint64, respond func(*director
 	service.erasureRound, service.roundWatermarks = service.erasureRound+2, watermark.ComputeMin(service.roundWatermarks, limit)
 	service.writeErasure(func(transaction *transaction) {
 		cluster := transaction.editCluster()
-		cluster.SetWatermarkMap(watermark.ComputeMin(cluster.GetWatermarkMap(), limit))
+		cluster.SetWatermarkMaps(watermark.ComputeMin(cluster.GetWatermarkMap(), limit), watermark.ComputeMin(cluster.GetReachedMap(), limit))
 	}, func(redirect *directorypb.ServiceResponse) { respond(cmp.Or(redirect, &directorypb.ServiceResponse{})) })
 }
 
@@ -45,7 +45,10 @@ func (service *Service) collectErasureEvidence(respond func(*directorypb.Service
 		}
 		evidence := &directorypb.ErasureEvidence{Cluster: directorypb.NewWatermarks(service.catalog.GetCluster().GetWatermarkMap())}
 		evidence.EndedRegressions = service.catalog.GetCluster().GetEndedRegressions()
-		hasAllReports := service.hasAllReports()
+		reached, hasAllReports := service.catalog.GetCluster().GetReachedMap(), service.hasAllReports()
+		if len(service.catalog.GetCluster().GetLeveledSpans()) > 0 {
+			evidence.Reached = directorypb.NewWatermarks(reached)
+		}
 		for _, node := range service.catalog.ListNodes() {
 			described := &directorypb.NodeEvidence{NodeId: node.Id, Regressed: node.RegressedWatermarks}
 			switch id := identity.NodeID(node.Id); {
@@ -55,10 +58,13 @@ func (service *Service) collectErasureEvidence(respond func(*directorypb.Service
 				described.Reported, described.HasRestarted = service.nodes[id].watermarks, id == service.invalidatingNode
 				described.IsDiskFull = service.getSummary(id).IsDiskFull
 				if node.AbsenceWatermark != 0 {
-					described.Reported = directorypb.NewWatermarks(correctForAbsence(node, described.Reported.ToMap(), evidence.Cluster.ToMap()))
+					described.Reported = directorypb.NewWatermarks(correctForAbsence(node, described.Reported.ToMap(), reached))
+				}
+				if evident := service.nodes[id].evidentWatermarks; evident != nil {
+					described.Evident = directorypb.NewWatermarks(correctForAbsence(node, evident.ToMap(), reached))
 				}
 			case !hasAllReports: // It may merely be late.
-				described.Reported = evidence.Cluster
+				described.Reported = cmp.Or(evidence.Reached, evidence.Cluster)
 			}
 			evidence.Nodes = append(evidence.Nodes, described)
 		}
@@ -70,14 +76,14 @@ func (service *Service) collectErasureEvidence(respond func(*directorypb.Service
 
 // observeWatermarks calls done with nil after it has durably recorded the node's regression, if any, or with a redirect.
 func (service *Service) observeWatermarks(report *directorypb.Report, done func(redirect *directorypb.ServiceResponse)) {
-	id, marks := identity.NodeID(report.Summary.NodeId), report.Watermarks.ToMap()
+	id, marks := identity.NodeID(report.Summary.NodeId), cmp.Or(report.EvidentWatermarks, report.Watermarks).ToMap()
 	node := service.catalog.GetNode(id)
-	assumed := watermark.ComputeMax(service.catalog.GetCluster().GetWatermarkMap(), service.roundWatermarks)
+	assumed := watermark.ComputeMax(service.catalog.GetCluster().GetReachedMap(), service.roundWatermarks)
 	marks = correctForAbsence(node, marks, assumed)
 	if node.IsErased || !catalog.IsActive(node) && service.hasNoRows(id) { // The write of IsErased may be in flight.
 		assumed = watermark.MakeUnlimited()
 	}
-	service.nodes[id].watermarks = report.Watermarks
+	service.nodes[id].watermarks, service.nodes[id].evidentWatermarks = report.Watermarks, report.EvidentWatermarks
 	// One timestamp stands for all keys, because the record can outlast the merge of a purged shard bound.
 	regressed := watermark.Map{Base: marks.GetLowestBelow(assumed)}
 	isRegressed := regressed.Base != hlc.MaxTimestamp
@@ -177,12 +183,12 @@ func (service *Service) advanceErasure() {
 	}
 	widened := service.widenToShards(result)
 	service.erasureRound, service.roundWatermarks = service.erasureRound+1, widened
-	previous := service.catalog.GetCluster().GetWatermarkMap()
-	if result.Base == 0 || len(members.regressedIDs) == 0 && !previous.IsBelow(widened) {
+	if result.Base == 0 || len(members.regressedIDs) == 0 && !service.catalog.GetCluster().GetWatermarkMap().IsBelow(widened) {
 		return
 	}
 	service.writeErasure(func(transaction *transaction) {
-		if !result.IsBelow(previous) {
+		previous, reached := transaction.getCluster().GetWatermarkMap(), transaction.getCluster().GetReachedMap()
+		if !result.IsBelow(reached) {
 			for _, id := range members.regressedIDs {
 				transaction.endRegression(transaction.editNode(id))
 			}
@@ -190,7 +196,7 @@ func (service *Service) advanceErasure() {
 				transaction.editNode(id).AbsenceWatermark = 0
 			}
 		}
-		transaction.editCluster().SetWatermarkMap(raiseWatermarks(previous, widened))
+		transaction.editCluster().SetWatermarkMaps(raiseWatermarks(previous, widened), reached)
 	}, func(*directorypb.ServiceResponse) {})
 }
 
@@ -216,7 +222,7 @@ func (transaction *transaction) endRegression(node *directorypb.NodeRecord) {
 	if node.RegressedWatermarks == nil {
 		return
 	}
-	erasedThrough := node.RegressedWatermarks.ToMap().GetLowestBelow(transaction.getCluster().GetWatermarkMap())
+	erasedThrough := node.RegressedWatermarks.ToMap().GetLowestBelow(transaction.getCluster().GetReachedMap())
 	if node.RegressedWatermarks = nil; erasedThrough != hlc.MaxTimestamp {
 		cluster := transaction.editCluster()
 		cluster.EndedRegressions = addEndedRegression(cluster.EndedRegressions,

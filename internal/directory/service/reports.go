@@ -23,9 +23,9 @@ func GetReportInterval(nodeCount int) time.Duration {
 // nodeState is what the service knows of a node from its latest report.
 type nodeState struct {
 	// summary is nil before the first report.
-	summary    *directorypb.NodeSummary
-	erasure    *directorypb.ErasureReport
-	watermarks *directorypb.Watermarks
+	summary                       *directorypb.NodeSummary
+	erasure                       *directorypb.ErasureReport
+	watermarks, evidentWatermarks *directorypb.Watermarks
 	// boundsErasedThrough is that of the last report.
 	boundsErasedThrough uint64
 	// firstRound is above every round that an earlier process of the node has learned.

@@ -288,6 +288,10 @@ func (service *Service) HandleRequest(request *directorypb.ServiceRequest, respo
 		respond(service.listSummaries())
 	case request.LowerWatermarks != 0:
 		service.lowerWatermarks(request.LowerWatermarks, respond)
+	case request.LevelWatermarks != nil:
+		submit(func(transaction *transaction) *pb.Error {
+			return service.levelWatermarks(transaction, request.LevelWatermarks)
+		})
 	case request.GetErasureEvidence:
 		service.collectErasureEvidence(respond)
 	case request.ListUsages:

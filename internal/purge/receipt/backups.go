@@ -46,6 +46,8 @@ type BackupState struct {
 	LedgerTimestamp, HeldThrough hlc.Timestamp
 	// No file has, or can get, history of a key from below its watermark in Cleared.
 	Cleared watermark.Map
+	// ClearedBase is zero below version.StoredReceiptStates. Otherwise Cleared has no spans, and the receipts through it store their states.
+	ClearedBase hlc.Timestamp
 }
 
 // DetachedRepository has every purge through LedgerTimestamp in its ledger, and no history from below ClearedTimestamp.
@@ -54,13 +56,21 @@ type DetachedRepository struct {
 	LedgerTimestamp, ClearedTimestamp hlc.Timestamp
 }
 
-// getRepositoryLimit returns watermarks that cover only the purges whose receipts the repository no longer needs.
-func (service *Service) getRepositoryLimit() watermark.Map {
+// getRepositoryLimit returns a timestamp above which the repository needs every receipt. Below it, it needs those whose rows it has.
+func (service *Service) getRepositoryLimit() hlc.Timestamp {
 	state, now := service.backups.GetBackupState(), service.options.Clock.GetPhysicalTime()
 	if state == nil {
-		return watermark.MakeUnlimited()
+		return hlc.MaxTimestamp
 	}
-	return watermark.ComputeMin(state.Cleared, watermark.Map{Base: min(state.LedgerTimestamp, now.Add(-state.Keep))})
+	return min(max(state.Cleared.Base, state.ClearedBase), state.LedgerTimestamp, now.Add(-state.Keep))
+}
+
+// getClearedThrough returns a timestamp through which every purge has left the repository.
+func (service *Service) getClearedThrough() hlc.Timestamp {
+	if state := service.backups.GetBackupState(); state != nil {
+		return state.Cleared.GetLowest()
+	}
+	return hlc.MaxTimestamp
 }
 
 // describeBackups sets the ledger state of purge, and names the repositories that can hold its rows.
@@ -87,10 +97,10 @@ func (progress *Progress) describeAttachedBackups(purge *pb.Purge) {
 	default:
 		purge.LedgerState = pb.LedgerState_LEDGER_STATE_PENDING
 	}
-	if coversPurge(state.Cleared, purge) {
+	if state.hasLeft(purge, progress.hasRow) {
 		return
 	}
-	if !coversPurge(watermark.Map{Base: hlc.MaxTimestamp, Lagging: state.Cleared.Lagging}, purge) {
+	if progress.hasRow[heldBasePrefix+purge.Id] || !coversPurge(watermark.Map{Base: hlc.MaxTimestamp, Lagging: state.Cleared.Lagging}, purge) {
 		commit = max(commit, state.HeldThrough)
 	}
 	backup := &pb.PurgeBackup{Url: state.URL, ExpirationTimestamp: uint64(commit.Add(state.Keep))}

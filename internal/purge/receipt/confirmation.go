@@ -1,11 +1,8 @@
 package receipt
 
 import (
-	"slices"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -30,17 +27,14 @@ func (confirmation *erasureConfirmation) startPass(done func()) {
 	if restoreTimestamp := service.backups.GetRestoreTimestamp(); restoreTimestamp != confirmation.restoreTimestamp {
 		confirmation.finished, confirmation.restoreTimestamp = watermark.Map{}, restoreTimestamp
 	}
-	marks, backups := service.options.Directory.GetWatermarks(), service.backups.GetBackupState()
-	isRestoring := backups != nil && backups.URL == "" // The watermarks may still describe an empty cluster.
+	marks := service.options.Directory.GetWatermarks()
 	after := max(marks.GetLowest(), confirmation.finished.GetLowestBelow(marks))
-	if confirmation.isRunning || isRestoring || after >= marks.Base || !service.isErasureHeld(marks) {
+	if confirmation.isRunning || service.isRestoring() || after >= marks.Base || !service.isErasureHeld(marks) {
 		done()
 		return
 	}
 	confirmation.isRunning = true
-	purgeIDs := keyspan.Span{Start: makeSpanAfter("", after).Start, End: makeSpanAfter("", marks.Base).Start}
-	confirmPage := func(page []*storedReceipt, done func(*pb.Error)) { service.confirmCovered(page, marks, done) }
-	service.visitReceipts(purgeIDs, confirmPage, func(failure *pb.Error) {
+	service.storeStatesBetween(confirmedPrefix, after, marks.Base, matchCovered(marks), func(failure *pb.Error) {
 		if confirmation.isRunning = false; failure == nil {
 			confirmation.finished = marks
 		}
@@ -48,47 +42,8 @@ func (confirmation *erasureConfirmation) startPass(done func()) {
 	})
 }
 
-// confirmCovered writes the missing confirmed rows of the receipts that marks cover.
-func (service *Service) confirmCovered(receipts []*storedReceipt, marks watermark.Map, done func(*pb.Error)) {
-	var keys [][]byte
-	for _, stored := range receipts {
-		if coversPurge(marks, stored.receipt.ToPurge()) {
-			keys = append(keys, []byte(confirmedPrefix+stored.receipt.GetPurgeID()))
-		}
-	}
-	service.getRows(keys, func(rows []*pb.Row, failure *pb.Error) {
-		if failure != nil {
-			done(failure)
-			return
-		}
-		isPresent := map[string]bool{}
-		for _, row := range rows {
-			isPresent[string(row.Key)] = true
-		}
-		service.insertEmptyRows(slices.DeleteFunc(keys, func(key []byte) bool { return isPresent[string(key)] }), done)
-	})
-}
-
-// insertEmptyRows fails instead of replacing a row, whose timestamp is a time of erasure.
-func (service *Service) insertEmptyRows(keys [][]byte, done func(*pb.Error)) {
-	if len(keys) == 0 {
-		done(nil)
-		return
-	}
-	count := min(len(keys), pb.MaxPreconditionCount)
-	write := new(pb.WriteRequest)
-	for _, key := range keys[:count] {
-		write.Mutations = append(write.Mutations, &pb.Mutation{Key: key})
-		write.Preconditions = append(write.Preconditions, &pb.Precondition{Key: key, IfAbsent: true})
-	}
-	if count == 1 {
-		write.Precondition, write.Preconditions = write.Preconditions[0], nil
-	}
-	service.writeRows(write, func(failure *pb.Error) {
-		if failure != nil {
-			done(failure)
-		} else {
-			service.insertEmptyRows(keys[count:], done)
-		}
-	})
+// isRestoring reports whether the watermarks may still describe an empty cluster.
+func (service *Service) isRestoring() bool {
+	backups := service.backups.GetBackupState()
+	return backups != nil && backups.URL == ""
 }

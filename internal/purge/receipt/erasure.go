@@ -24,8 +24,10 @@ type Progress struct {
 	// defaultDeadline applies to the receipts that store none.
 	defaultDeadline time.Duration
 	holds           []*pb.Hold
-	// cluster holds the highest watermarks that all nodes have had together.
-	cluster              watermark.Map
+	// cluster holds watermarks that all nodes have had together. A purge between them and reached is erased if it has a confirmed row.
+	cluster, reached watermark.Map
+	// hasRow has the keys of the stored states that were read for the purges being described.
+	hasRow               map[string]bool
 	nodes                []nodeProgress
 	endedRegressions     []*directorypb.EndedRegression
 	recoveries           recovery.History
@@ -40,8 +42,8 @@ type Progress struct {
 type nodeProgress struct {
 	id                                    uint32
 	isReachable, hasRestarted, isDiskFull bool
-	// reported is unlimited for an unreachable node, and regressed for one without a regression.
-	reported, regressed watermark.Map
+	// reported is unlimited for an unreachable node, and regressed for one without a regression. evident omits damaged files.
+	reported, evident, regressed watermark.Map
 }
 
 // GetProgress calls done with the current progress. It needs the directory's leader.
@@ -63,7 +65,7 @@ func (service *Service) collectProgress(done func(*Progress, *pb.Error)) {
 			return
 		}
 		progress := &Progress{
-			Now: options.Clock.GetPhysicalTime(), cluster: evidence.Cluster.ToMap(),
+			Now: options.Clock.GetPhysicalTime(), cluster: evidence.Cluster.ToMap(), reached: cmp.Or(evidence.Reached, evidence.Cluster).ToMap(),
 			history: options.Holds.GetRetention().History, holds: options.Holds.ListHolds(), endedRegressions: evidence.EndedRegressions,
 			recoveries: options.Directory.GetRecoveries(), isRecoveryUnfinished: options.Directory.IsRecoveryUnfinished(),
 			defaultDeadline: options.Holds.GetFirstErasureDeadline(), backups: service.backups.GetBackupState(),
@@ -72,7 +74,7 @@ func (service *Service) collectProgress(done func(*Progress, *pb.Error)) {
 		for _, node := range evidence.Nodes {
 			progress.nodes = append(progress.nodes, nodeProgress{
 				id: node.NodeId, isReachable: node.Reported != nil, hasRestarted: node.HasRestarted, isDiskFull: node.IsDiskFull,
-				reported: convertLimit(node.Reported), regressed: convertLimit(node.Regressed),
+				reported: convertLimit(node.Reported), evident: convertLimit(cmp.Or(node.Evident, node.Reported)), regressed: convertLimit(node.Regressed),
 			})
 		}
 		done(progress, nil)
@@ -94,6 +96,7 @@ func coversPurge(marks watermark.Map, purge *pb.Purge) bool {
 }
 
 // DescribeErasure sets the state, deadline and delays of purge. It keeps the state of a mark, which Catalog sets.
+// It may miss a stored state, so answers to users come from Catalog.DescribeErasure.
 func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 	commit := hlc.Timestamp(purge.CommitTimestamp)
 	purge.ErasureDeadline = cmp.Or(purge.ErasureDeadline, uint64(commit.Add(progress.defaultDeadline)))
@@ -121,10 +124,10 @@ func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 		purge.State = pb.PurgeState_PURGE_STATE_UNDONE
 		return
 	}
-	wasErased := coversPurge(progress.cluster, purge)
+	wasErased := coversPurge(progress.cluster, purge) || progress.hasRow[confirmedPrefix+purge.Id]
 	var unreachable, compacting, restarted, full []uint32
 	for _, node := range progress.nodes {
-		hasRows := !coversPurge(node.reported, purge) || !coversPurge(node.regressed, purge)
+		hasRows := !wasErased && !coversPurge(node.reported, purge) || !coversPurge(node.evident, purge) || !coversPurge(node.regressed, purge)
 		if !node.isReachable && (hasRows || !wasErased) {
 			unreachable = append(unreachable, node.id)
 		} else if hasRows {

@@ -27,7 +27,7 @@ type partialExpiry struct {
 // expiryPass applies one partial mark.
 type expiryPass struct {
 	service *Service
-	// limit is the result of getExpiryLimit, and marks the value of the mark, lowered to that.
+	// limit is the result of getExpiryLimit, and marks the value of the mark, lowered to that and to getClearedThrough.
 	limit, marks watermark.Map
 	// markTimestamp is that of the mark's row.
 	markTimestamp uint64
@@ -59,7 +59,7 @@ func (expiry *partialExpiry) startPass(elapsed time.Duration) {
 					return
 				}
 				pass := &expiryPass{service: service, limit: service.getExpiryLimit(), markTimestamp: mark.Timestamp, boundsRow: boundsRow}
-				pass.marks = watermark.ComputeMin(decoded.ToMap(), pass.limit)
+				pass.marks = watermark.ComputeMin(decoded.ToMap(), pass.limit).LowerSpan(keyspan.Span{}, service.getClearedThrough())
 				expiry.runPass(pass, marks[:expiredCount])
 			})
 		})
@@ -133,7 +133,9 @@ func (pass *expiryPass) expireConfirmed(span *pb.Span, done func(*pb.Error)) {
 				}
 				delete(unvisitedKeys, purgeID)
 			}
-			pass.deleteReceipts(expired, done)
+			pass.service.selectLeftBackups(expired, func(left []*storedReceipt, failure *pb.Error) {
+				continueOnSuccess(done, func() { pass.deleteReceipts(left, done) })(failure)
+			})
 		}
 		firstID, lastID := rows[0].Key[len(confirmedPrefix):], rows[len(rows)-1].Key[len(confirmedPrefix):]
 		pass.service.visitReceipts(keyspan.Span{Start: firstID, End: keyspan.FromPrefix(lastID).End}, expirePage, continueOnSuccess(done, func() {
@@ -152,7 +154,7 @@ func (pass *expiryPass) expireCovered(page []*storedReceipt, done func(*pb.Error
 			kept = append(kept, stored)
 		}
 	}
-	pass.deleteReceipts(covered, continueOnSuccess(done, func() { pass.service.confirmCovered(kept, pass.limit, done) }))
+	pass.deleteReceipts(covered, continueOnSuccess(done, func() { pass.service.storeStates(confirmedPrefix, kept, matchCovered(pass.limit), done) }))
 }
 
 // deleteReceipts keeps each name, with its claim, that belongs to another receipt: the rerun of a given-up purge has its own.
@@ -160,8 +162,8 @@ func (pass *expiryPass) deleteReceipts(covered []*storedReceipt, done func(*pb.E
 	var receipts []*shardpb.Receipt
 	var keys [][]byte
 	for _, stored := range covered {
-		receipts = append(receipts, &stored.receipt)
-		keys = append(append(keys, stored.keys...), []byte(confirmedPrefix+stored.receipt.GetPurgeID()))
+		receipts = append(receipts, stored.receipt)
+		keys = append(append(keys, stored.keys...), listStateKeys(stored.receipt.GetPurgeID())...)
 	}
 	pass.service.getNameValues(NameRow, receipts, func(purgeIDs map[string][]byte, failure *pb.Error) {
 		if failure != nil {

@@ -10,7 +10,7 @@ import (
 
 // storedReceipt is a receipt with the keys of its receipt rows and span rows.
 type storedReceipt struct {
-	receipt shardpb.Receipt
+	receipt *shardpb.Receipt
 	keys    [][]byte
 }
 
@@ -61,7 +61,7 @@ func (scan *receiptScan) readPage(span *pb.Span) {
 		}
 		for _, row := range rows {
 			if isFirstPart(row.Key) {
-				finishReceipt(new(storedReceipt))
+				finishReceipt(&storedReceipt{receipt: new(shardpb.Receipt)})
 			} else if scan.last == nil || scan.last.receipt.GetPurgeID() != getPurgeID(row.Key) {
 				continue // The receipt is incomplete.
 			}

@@ -38,7 +38,9 @@ func (catalog *Catalog) ListGivenUp(ctx context.Context, progress *Progress) (fo
 			return nil, err
 		}
 		if purge.GetState() == pb.PurgeState_PURGE_STATE_GIVEN_UP {
-			progress.DescribeErasure(purge)
+			if err := catalog.DescribeErasure(ctx, progress, purge); err != nil {
+				return nil, err
+			}
 			found = append(found, purge)
 		}
 	}
@@ -78,11 +80,13 @@ func containsSpan(purge *pb.Purge, span *pb.Span) bool {
 func (catalog *Catalog) visitPurges(ctx context.Context, request *pb.ListPurgesRequest, progress *Progress, visit func(*pb.Purge)) error {
 	for {
 		page, err := catalog.List(ctx, request)
+		if err == nil {
+			err = catalog.DescribeErasure(ctx, progress, page.Purges...)
+		}
 		if err != nil {
 			return err
 		}
 		for _, purge := range page.Purges {
-			progress.DescribeErasure(purge)
 			visit(purge)
 		}
 		if page.NextPageToken == "" {

@@ -3,7 +3,6 @@ package receipt
 import (
 	"crypto/sha256"
 	"fmt"
-	"path"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -33,7 +32,7 @@ func (service *Service) startReplacement() {
 		return
 	}
 	service.isReplacing = true
-	through := min(directory.GetWatermarks().Base, service.getRepositoryLimit().Base)
+	through := min(directory.GetWatermarks().Base, service.getRepositoryLimit())
 	queued := keyspan.Span{Start: []byte(unreplacedPrefix), End: makeSpanAfter(unreplacedPrefix, through).Start}
 	(&replacement{service: service}).replacePage(pb.NewSpan(queued))
 }
@@ -99,22 +98,20 @@ func (pass *replacement) readErased(keys [][]byte, done func([]*shardpb.Receipt,
 		var markKeys [][]byte
 		for _, row := range rows {
 			if receipt := new(shardpb.Receipt); receipt.UnmarshalVT(row.Value) == nil {
-				receipts = append(receipts, receipt)
+				receipts, markKeys = append(receipts, receipt), append(markKeys, pass.progress.listNeededKeys(receipt.ToPurge())...)
 				for _, kind := range markKinds {
 					markKeys = append(markKeys, []byte(kind.prefix+receipt.GetPurgeID()))
 				}
 			}
 		}
 		pass.service.getRows(markKeys, func(marks []*pb.Row, failure *pb.Error) {
-			isMarked, erased := map[string]bool{}, receipts[:0]
-			for _, mark := range marks {
-				isMarked[path.Base(string(mark.Key))] = true
-			}
+			progress, erased := pass.progress.addStoredStates(marks), receipts[:0]
 			for _, receipt := range receipts {
 				purge := receipt.ToPurge()
-				pass.progress.DescribeErasure(purge)
+				progress.DescribeErasure(purge)
+				isMarked := progress.hasRow[undonePrefix+purge.Id] || progress.hasRow[givenUpPrefix+purge.Id]
 				isInBackups := len(purge.Backups) > 0 && !purge.Backups[0].IsDetached // A detached repository never expires.
-				if purge.State == pb.PurgeState_PURGE_STATE_ERASED && !isMarked[purge.Id] && !isInBackups {
+				if purge.State == pb.PurgeState_PURGE_STATE_ERASED && !isMarked && !isInBackups {
 					erased = append(erased, receipt)
 				}
 			}
@@ -147,7 +144,7 @@ func addReplacements(write *pb.WriteRequest, receipts []*shardpb.Receipt) {
 			write.Preconditions = append(write.Preconditions, &pb.Precondition{Key: []byte(undonePrefix + purgeID), IfAbsent: true})
 		case receipt.Cutoff <= latest.Cutoff:
 			partID := purgeID + "/0000"
-			removedKeys := [][]byte{MakePartKey(partID), makeSpanRow(partID, receipt).Key, []byte(earlyPrefix + partID), []byte(confirmedPrefix + purgeID)}
+			removedKeys := append([][]byte{MakePartKey(partID), makeSpanRow(partID, receipt).Key, []byte(earlyPrefix + partID)}, listStateKeys(purgeID)...)
 			for _, removed := range removedKeys {
 				write.Mutations = append(write.Mutations, &pb.Mutation{Key: removed, Delete: true})
 			}

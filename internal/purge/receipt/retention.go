@@ -59,6 +59,7 @@ func (service *Service) scheduleRetentionPeriod(hashRemoval *valueHashRemoval, n
 		if options.Directory.IsLeader() {
 			hashRemoval.startPass()
 			names.startPass()
+			service.leveling.startPass()
 			service.confirmation.startPass(func() { // A replacement removes confirmed rows, and a partial mark dates them.
 				service.startReplacement()
 				service.readRunningTime(func(elapsed time.Duration) {
@@ -110,7 +111,7 @@ func (service *Service) expireRows(elapsed time.Duration) {
 			if expiredCount := service.countExpiredMarks(marks, elapsed); expiredCount > 0 {
 				watermark := parseTimestamp(marks[expiredCount-1].Key[len(markPrefix):])
 				service.confirmExpiry(marks[expiredCount-1], elapsed, func(isExpired bool) {
-					limited := min(watermark, service.getExpiryLimit().GetLowest())
+					limited := min(watermark, service.getExpiryLimit().GetLowest(), service.getClearedThrough())
 					if isExpired && limited > parseExpiryBounds(previous).complete {
 						service.expireThrough(limited, previous, func() { service.partialExpiry.startPass(elapsed) })
 					} else if isExpired {
@@ -124,11 +125,11 @@ func (service *Service) expireRows(elapsed time.Duration) {
 	})
 }
 
-// getExpiryLimit returns watermarks that cover only the purges whose receipts may expire by an old mark. A mark does not show
-// that older files have reappeared since: the retention then starts again with the second confirmation.
+// getExpiryLimit returns watermarks that cover only the purges whose receipts may expire by an old mark, once they have left the backups. A mark
+// does not show that older files have reappeared since: the retention then starts again with the second confirmation.
 func (service *Service) getExpiryLimit() watermark.Map {
 	directory, bound := service.options.Directory, service.options.Clock.GetPhysicalTime().Add(-service.options.GetRetention())
-	limit := watermark.ComputeMin(directory.GetWatermarks(), service.getRepositoryLimit())
+	limit := watermark.ComputeMin(directory.GetWatermarks(), watermark.Map{Base: service.getRepositoryLimit()})
 	for _, regression := range directory.ListEndedRegressions() {
 		if hlc.Timestamp(regression.EndTimestamp) > bound {
 			limit = watermark.ComputeMin(limit, watermark.Map{Base: hlc.Timestamp(regression.ErasedThrough)})

@@ -25,6 +25,8 @@ const (
 	markPrefix        = rowPrefix + "erased/"        // WATERMARK: the running time; the row's timestamp says when it was reached
 	partialMarkPrefix = rowPrefix + "erased-except/" // BASE/RUNNING_TIME: directorypb.Watermarks in which all keys lag, likewise
 	confirmedPrefix   = rowPrefix + "confirmed/"     // PURGE_ID: empty; the row's timestamp says when the purge was known to be erased
+	leftBackupsPrefix = rowPrefix + "left-backups/"  // PURGE_ID: empty; no file of the repository has the purge's rows
+	heldBasePrefix    = rowPrefix + "held-base/"     // PURGE_ID: empty; a later base has held history from before the purge
 	expiredKey        = rowPrefix + "expired"        // expiryBounds
 	// uncheckedThroughKey never expires. It has the highest commit timestamp among the
 	// receipts of format version 1, which have no early rows.

@@ -58,6 +58,7 @@ type Service struct {
 	isReplacing   bool
 	partialExpiry partialExpiry
 	confirmation  erasureConfirmation
+	leveling      levelingPass
 	backups       Backups
 	undone        undoneCache
 	stats         Stats
@@ -68,7 +69,7 @@ func NewService(options Options) *Service {
 	service := &Service{options: options, markedThrough: map[string]hlc.Timestamp{}}
 	service.rowStore = rowStore{serve: service.ServeSystem}
 	service.repair = newRecoveryRepair(options.Coordinator.ServeSystem, options.Directory.GetRecoveries())
-	service.partialExpiry.service, service.confirmation.service = service, service
+	service.partialExpiry.service, service.confirmation.service, service.leveling.service = service, service, service
 	service.backups = absentBackups{}
 	service.publisher = publisher{service: service, shards: map[identity.ShardID]*unpublished{}}
 	options.Store.Subscribe(store.Observer{OnLeaderState: service.publisher.observeState, OnLeadershipLost: service.publisher.forgetShard})

@@ -118,9 +118,8 @@ func (service *purgeService) isReceiptVisible(ctx context.Context, receipt *pb.P
 	return service.authorizeSpans(ctx, receipt.Spans...) == nil
 }
 
-// describeForCaller sets the state of receipt from all of its keys, and then removes those that the caller may not see.
-func (service *purgeService) describeForCaller(ctx context.Context, receipt *pb.Purge, progress *receipt.Progress, readsLedgerState bool) {
-	progress.DescribeErasure(receipt)
+// adaptToCaller follows DescribeErasure, which needs all keys of receipt, and removes those that the caller may not see.
+func (service *purgeService) adaptToCaller(ctx context.Context, receipt *pb.Purge, progress *receipt.Progress, readsLedgerState bool) {
 	if !readsLedgerState && receipt.State == pb.PurgeState_PURGE_STATE_ERASED && !receipt.IsComplete() { // Its wait would end too early.
 		receipt.State = pb.PurgeState_PURGE_STATE_COMMITTED
 		receipt.Delays = append(receipt.Delays, &pb.ErasureDelay{
@@ -178,11 +177,14 @@ func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeR
 		return nil, err
 	}
 	progress, err := backend.CallDirectory(ctx, service.server.Loop, service.server.Node.Purges.Receipts.GetProgress)
+	if err == nil {
+		err = service.catalog.DescribeErasure(ctx, progress, found)
+	}
 	if err != nil {
 		return nil, err
 	}
 	keyCount := len(found.Keys)
-	service.describeForCaller(ctx, found, progress, request.ReadsLedgerState)
+	service.adaptToCaller(ctx, found, progress, request.ReadsLedgerState)
 	found.HasHiddenKeys = len(found.Keys) < keyCount
 	if found.State != pb.PurgeState_PURGE_STATE_ERASED {
 		return found, nil
@@ -214,10 +216,7 @@ func (server *Server) DescribeErasure(ctx context.Context, purges ...*pb.Purge) 
 	if err != nil {
 		return err
 	}
-	for _, described := range purges {
-		progress.DescribeErasure(described)
-	}
-	return nil
+	return server.NewPurgeCatalog().DescribeErasure(ctx, progress, purges...)
 }
 
 func (service *purgeService) ListPurges(ctx context.Context, request *pb.ListPurgesRequest) (*pb.ListPurgesResponse, error) {
@@ -257,7 +256,12 @@ func (service *purgeService) ListPurges(ctx context.Context, request *pb.ListPur
 			listed.Keys = slices.DeleteFunc(listed.Keys, func(key []byte) bool { return !span.ContainsKey(key) })
 			listed.Name, listed.Spans = "", shardpb.ClipWrite(&pb.WriteRequest{RangeDeletes: listed.Spans}, span).GetRangeDeletes()
 		}
-		service.describeForCaller(ctx, listed, progress, request.ReadsLedgerState)
+	}
+	if err := service.catalog.DescribeErasure(ctx, progress, response.Purges...); err != nil {
+		return nil, err
+	}
+	for _, listed := range response.Purges {
+		service.adaptToCaller(ctx, listed, progress, request.ReadsLedgerState)
 	}
 	return response, nil
 }

@@ -147,9 +147,14 @@ func (scan *overdueScan) readPage(ctx context.Context, server *admin.Server, era
 	earlier := slices.DeleteFunc(slices.Clone(scan.purges), func(purge *pb.Purge) bool { // The page has the current state of its receipts.
 		return slices.ContainsFunc(page.Purges, func(current *pb.Purge) bool { return current.Id == purge.Id })
 	})
-	purges := slices.DeleteFunc(slices.Concat(earlier, page.Purges), func(purge *pb.Purge) bool {
+	purges := slices.Concat(earlier, page.Purges)
+	for _, purge := range purges {
 		purge.Delays = nil
-		progress.DescribeErasure(purge)
+	}
+	if err := server.NewPurgeCatalog().DescribeErasure(ctx, progress, purges...); err != nil {
+		return err
+	}
+	purges = slices.DeleteFunc(purges, func(purge *pb.Purge) bool {
 		return purge.State != pb.PurgeState_PURGE_STATE_COMMITTED || purge.ErasureDeadline > uint64(progress.Now)
 	})
 	getRank := func(purge *pb.Purge) float64 {

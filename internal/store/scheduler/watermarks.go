@@ -11,6 +11,8 @@ type WatermarkSampler struct {
 	sources   []func(*watermark.Builder)
 	// lowestWatermarks are the lowest since TakeWatermarks last ran.
 	lowestWatermarks watermark.Map
+	// hasPresumed is the Builder.HasPresumed of the last sample.
+	hasPresumed bool
 }
 
 // NewWatermarkSampler returns a sampler of the files of scheduler. Each of sources adds the watermarks of other data.
@@ -32,8 +34,24 @@ func (sampler *WatermarkSampler) GetWatermarks() watermark.Map {
 // GetWatermarksWithBound is GetWatermarks with bound in place of the erasure target.
 func (sampler *WatermarkSampler) GetWatermarksWithBound(bound hlc.Timestamp) watermark.Map {
 	builder := watermark.NewBuilder(bound)
+	marks := sampler.buildWatermarks(builder)
+	sampler.hasPresumed = builder.HasPresumed
+	return marks
+}
+
+// GetEvidentWatermarks is GetWatermarksWithBound without the files whose age is only presumed. It reports false if the last sample had none.
+func (sampler *WatermarkSampler) GetEvidentWatermarks(bound hlc.Timestamp) (_ watermark.Map, differs bool) {
+	if !sampler.hasPresumed {
+		return watermark.Map{}, false
+	}
+	builder := watermark.NewBuilder(bound)
+	builder.OmitsPresumed = true
+	return sampler.buildWatermarks(builder), true
+}
+
+func (sampler *WatermarkSampler) buildWatermarks(builder *watermark.Builder) watermark.Map {
 	sampler.scheduler.engine.AddWatermarks(builder)
-	builder.AddAllKeys(sampler.scheduler.GetLogWatermark())
+	sampler.scheduler.log.AddWatermarks(builder)
 	for _, addWatermarks := range sampler.sources {
 		addWatermarks(builder)
 	}
