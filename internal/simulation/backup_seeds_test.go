@@ -39,7 +39,7 @@ func TestBackupSeeds(t *testing.T) {
 				source := startFaultyCluster(t, 2*seed, files, 0, seed%3 == 0)
 				files = source.runBackups(files, seed%2 == 0)
 				target := startFaultyCluster(t, 2*seed+1, files, source.getTime()*drawElement[time.Duration](source.random, 1, 10), seed%3 == 0)
-				target.runRestore(files)
+				target.runRestore(files, source)
 				mutex.Lock()
 				defer mutex.Unlock()
 				total.Add(target.counts)
@@ -49,6 +49,7 @@ func TestBackupSeeds(t *testing.T) {
 	})
 	for _, name := range []string{
 		"checked: values left out of a restore", "checked: restored held rows", "checked: purges in the ledger", "checked: times in change files",
+		"checked: restored rows against calls", "undo: succeeded",
 	} {
 		t.Logf("%s: %d", name, total[name])
 		require.True(t, total[name] > 0 || *backupSeedCount < defaultBackupSeedCount || t.Failed(), "no seed reached %q", name)
@@ -187,7 +188,7 @@ func (scenario *scenario) recordBackupReads(model *backupModel) {
 	}
 }
 
-func (scenario *scenario) runRestore(files map[string][]byte) {
+func (scenario *scenario) runRestore(files map[string][]byte, source *scenario) {
 	t, model := scenario.t, scenario.readRepository(files)
 	period := drawElement(scenario.random, model.periods...)
 	restored := period.StartTimestamp + scenario.random.Uint64N(period.EndTimestamp-period.StartTimestamp+1)
@@ -213,7 +214,9 @@ func (scenario *scenario) runRestore(files map[string][]byte) {
 	require.Nil(t, scenario.tryRestore(request))
 	scenario.faultsEnd, scenario.readBurstInterval = scenario.getTime()+scenario.loadDuration, forever
 	scenario.runFaultsAndHeal()
-	require.Equal(t, model.State.Summary.LedgerTimestamp, scenario.requireRestored(model).LedgerTimestamp)
+	oracle := source.newRestoreOracle(model, restored)
+	require.Equal(t, model.State.Summary.LedgerTimestamp, scenario.requireRestored(model, oracle.recordRows).LedgerTimestamp)
+	oracle.requireConsistency()
 	if request.TakeOver {
 		base, latest := scenario.createBackup(), uint64(hlc.MaxTimestamp)
 		require.Greater(t, base, uint64(model.GetHighestTimestamp()))
@@ -230,12 +233,14 @@ func (scenario *scenario) runRestore(files map[string][]byte) {
 }
 
 // requireRestored waits for the restore, and compares the rows, the held history, the seals, the receipts and the disks with the model.
-func (scenario *scenario) requireRestored(model *backupModel) *pb.Restore {
+// It first passes the result of each read to observeRows.
+func (scenario *scenario) requireRestored(model *backupModel, observeRows func(_ keyspan.Span, timestamp uint64, _ []checker.Row)) *pb.Restore {
 	t, restore := scenario.t, scenario.waitForRestore()
 	require.Equal(t, pb.RestoreState_RESTORE_STATE_COMPLETE, restore.State, restore.Error)
 	span, restored := restore.Source.Span.GetKeySpan(), restore.Source.Timestamp
 	rows, refusal := scenario.scanRows(keyspan.Span{}, 0)
 	require.Nil(t, refusal)
+	observeRows(span, uint64(hlc.MaxTimestamp), rows)
 	require.Equal(t, model.listRows(span, restored, uint64(hlc.MaxTimestamp)), rows)
 
 	holds := scenario.listLegalHolds()
@@ -248,6 +253,7 @@ func (scenario *scenario) requireRestored(model *backupModel) *pb.Restore {
 		for _, timestamp := range model.listChangeTimestamps(hold.Span.GetKeySpan(), restored, hold.Timestamp) {
 			rows, refusal = scenario.scanRows(hold.Span.GetKeySpan(), timestamp)
 			require.Nil(t, refusal)
+			observeRows(hold.Span.GetKeySpan(), timestamp, rows)
 			require.Equal(t, model.listRows(hold.Span.GetKeySpan(), restored, timestamp), rows, "%v at %d", hold, timestamp)
 			scenario.counts["checked: restored held rows"] += uint64(len(rows))
 		}

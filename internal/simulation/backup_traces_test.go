@@ -12,6 +12,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/objectstore"
+	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -56,7 +57,7 @@ func (cluster *backupCluster) startTarget() *backupCluster {
 func (cluster *backupCluster) restoreBackup(timestamp uint64, takesOver bool) *backupCluster {
 	model := cluster.readRepository(cluster.store.Files)
 	require.Nil(cluster.t, cluster.tryRestore(&pb.RestoreClusterRequest{Source: &pb.RestoreSource{Timestamp: timestamp}, TakeOver: takesOver}))
-	cluster.requireRestored(model)
+	cluster.requireRestored(model, func(keyspan.Span, uint64, []checker.Row) {})
 	return cluster
 }
 

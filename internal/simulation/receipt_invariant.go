@@ -63,22 +63,27 @@ func (cluster *cluster) checkReceipts() {
 	cluster.callAnyNode(func(gateway *node.Node) { gateway.Purges.Receipts.GetProgress(checkProgress) }, func(*pb.Error) {})
 }
 
+// convertToPurge returns what the receipt of an acknowledged write covers.
+func convertToPurge(write *checker.Write) *pb.Purge {
+	purge := &pb.Purge{CommitTimestamp: write.Commit, Cutoff: write.Cutoff}
+	for _, span := range write.RangeDeletes {
+		purge.Spans = append(purge.Spans, pb.NewSpan(keyspan.Span{Start: []byte(span.Start), End: []byte(span.End)}))
+	}
+	for _, mutation := range write.Mutations {
+		if mutation.IsDelete {
+			purge.Keys = append(purge.Keys, []byte(mutation.Key))
+		}
+	}
+	slices.SortFunc(purge.Keys, bytes.Compare)
+	return purge
+}
+
 // listErasedValues returns the values that those of purges remove whose receipts progress calls erased.
 func (history *history) listErasedValues(purges []*checker.Write, progress *receipt.Progress) map[checker.ValueHash]bool {
 	isErased := map[checker.ValueHash]bool{}
 	var erasedPurges []*checker.Write
 	for _, purged := range purges {
-		receipt := &pb.Purge{CommitTimestamp: purged.Commit}
-		for _, span := range purged.RangeDeletes {
-			receipt.Spans = append(receipt.Spans, pb.NewSpan(keyspan.Span{Start: []byte(span.Start), End: []byte(span.End)}))
-		}
-		isDeleted := map[string]bool{}
-		for _, mutation := range purged.Mutations {
-			if mutation.IsDelete {
-				receipt.Keys, isDeleted[mutation.Key] = append(receipt.Keys, []byte(mutation.Key)), true
-			}
-		}
-		slices.SortFunc(receipt.Keys, bytes.Compare)
+		receipt := convertToPurge(purged)
 		if progress.DescribeErasure(receipt); receipt.State != pb.PurgeState_PURGE_STATE_ERASED {
 			continue
 		}
@@ -87,7 +92,8 @@ func (history *history) listErasedValues(purges []*checker.Write, progress *rece
 			for _, mutation := range write.Mutations {
 				containsKey := func(span *pb.Span) bool { return span.GetKeySpan().ContainsKey([]byte(mutation.Key)) }
 				isInSpans := write.Commit <= purged.Cutoff && slices.ContainsFunc(receipt.Spans, containsKey)
-				if !mutation.IsDelete && (isInSpans || write.Commit < purged.Commit && isDeleted[mutation.Key]) {
+				isDeleted := slices.Contains(purged.Mutations, checker.Mutation{Key: mutation.Key, IsDelete: true})
+				if !mutation.IsDelete && (isInSpans || write.Commit < purged.Commit && isDeleted) {
 					isErased[mutation.Value] = true
 				}
 			}
