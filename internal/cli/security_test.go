@@ -3,7 +3,9 @@ package cli
 import (
 	"crypto/tls"
 	"net/http"
+	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -130,4 +132,27 @@ func TestNonLoopbackListenerNeedsTLSOrInsecure(t *testing.T) {
 	result := commandRunner{t: t}.runWithInput("", "start", "--data-dir", t.TempDir(), "--listen=0.0.0.0:0", "--advertise=127.0.0.1:1", "--join=127.0.0.1:1")
 	require.NotEqual(t, exitSuccess, result.exitCode)
 	require.Contains(t, result.stderr, "--insecure")
+}
+
+func TestSlowLogNamesTheUserAndTheRequest(t *testing.T) {
+	t.Parallel()
+	cluster := startSecureClusterWithOptions(t, local.Options{NodeCount: 1, Settings: []string{"--slow-request-threshold=1ns"}})
+	connection, err := grpc.NewClient(cluster.Nodes[0].Address, grpc.WithTransportCredentials(credentials.NewTLS(cluster.loadConfig("admin"))))
+	require.NoError(t, err)
+	defer connection.Close()
+	// waitUntilLogged outlasts the log's rate limit.
+	waitUntilLogged := func(pattern string, sendRequest func()) {
+		require.Eventually(t, func() bool {
+			sendRequest()
+			log, _ := os.ReadFile(cluster.Nodes[0].LogPath)
+			return regexp.MustCompile(pattern).Match(log)
+		}, time.Minute, 100*time.Millisecond, pattern)
+	}
+	waitUntilLogged(`operation=write .* user=admin request_id=[0-9a-f]{16}-1\b`, func() { cluster.requireExit(exitSuccess, "put", "key", "value") })
+	id := &pb.RequestId{ClientId: 0xabc, Sequence: 7, Timestamp: uint64(time.Now().UnixNano())}
+	for _, operation := range []string{"write", "forwarded_write"} {
+		waitUntilLogged("operation="+operation+" .* user=admin request_id=0000000000000abc-7", func() {
+			_, _ = pb.NewKeyValueClient(connection).Write(t.Context(), &pb.WriteRequest{Id: id, Mutations: []*pb.Mutation{{Key: []byte("key")}}})
+		})
+	}
 }

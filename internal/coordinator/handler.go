@@ -164,6 +164,7 @@ func (handler *shardHandler) serveRequest() {
 		return
 	}
 	handler.trace = stagetrace.Trace{ArrivalTime: options.Loop.GetCycleTime(), IsForwarded: true}
+	handler.trace.RecordCaller(user, request.Write.GetId())
 	options.Store.GetStages().ServeRequest(&handler.trace, request, func() {
 		if user != "" {
 			handler.authorizeRequest(user, request, func(guard store.Guard) { options.Store.ServeGuarded(request, guard, respond) })

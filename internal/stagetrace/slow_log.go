@@ -1,6 +1,7 @@
 package stagetrace
 
 import (
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,12 @@ func (log *SlowLog) logRequest(trace *Trace, endTime time.Duration, operation st
 	}
 	if trace.shardID != 0 {
 		fields = append(fields, "shard_id", uint64(trace.shardID))
+	}
+	if trace.user != "" {
+		fields = append(fields, "user", trace.user)
+	}
+	if trace.clientID != 0 {
+		fields = append(fields, "request_id", fmt.Sprintf("%016x-%d", trace.clientID, trace.sequence))
 	}
 	if code != 0 {
 		fields = append(fields, "code", code.String())

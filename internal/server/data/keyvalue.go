@@ -158,6 +158,7 @@ func (service *keyValueService) serveUnary(ctx context.Context, request *pb.Requ
 		server.Metrics.RecordRequest(operation, failure, 0)
 		return nil, failure
 	}
+	trace.RecordCaller(request.Principal, request.Write.GetId())
 	response, err := guard.CallOnLoop(ctx, server.Loop, func(done func(*pb.Response, *pb.Error)) {
 		server.Loop.CountRequest()
 		respond := func(response *pb.Response) {

@@ -126,6 +126,7 @@ func (stream *clientStream) admitMessage(message []byte, startTime, deadline tim
 	} else if call.request, err = decodeRequest(message); err == nil {
 		call.tag, call.operation, call.isDirect = call.request.Tag, metrics.GetOperation(call.request), call.request.Direct
 		call.chargedBytes, failure = server.admitRequest(stream.caller, call.request, reservedBytes)
+		call.trace.RecordCaller(stream.caller.Name, call.request.Write.GetId())
 	}
 	if err != nil {
 		server.Budgets.ReleaseRequest(reservedBytes)
