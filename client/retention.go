@@ -2,8 +2,11 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
@@ -49,6 +52,28 @@ func (client *Client) SetRetention(ctx context.Context, span Span, keep time.Dur
 		return RetentionPolicy{}, err
 	}
 	return convertPolicy(response.Policy), nil
+}
+
+// SetRetentions calls SetRetention for each span, many at a time and in any order, and returns the first error. After one,
+// any of the spans may have its policy. A repetition completes the others, and gives those a new ID.
+func (client *Client) SetRetentions(ctx context.Context, spans []Span, keep time.Duration, options RetentionOptions) error {
+	const maxCallerCount = 512
+	ctx, closePool := withChannelPool(client.BindContext(ctx))
+	defer closePool()
+	group, ctx := errgroup.WithContext(ctx)
+	// Each caller has its own part of spans, so that a sorted list keeps all shards busy.
+	callerCount := min(len(spans), maxCallerCount)
+	for callerIndex := range callerCount {
+		group.Go(func() error {
+			for index := callerIndex * len(spans) / callerCount; index < (callerIndex+1)*len(spans)/callerCount; index++ {
+				if _, err := client.SetRetention(ctx, spans[index], keep, options); err != nil {
+					return fmt.Errorf("set the policy of span %d of %d: %w", index+1, len(spans), err)
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // RemoveRetention removes the policy of exactly span, if it has one. The enclosing policy, which may be shorter, then governs its keys.

@@ -42,11 +42,11 @@ func callAddress[Response any](ctx context.Context, client *Client, addresses []
 	finishedIndexes := make(chan int, len(addresses))
 	for finishedCount := 0; finishedCount < len(addresses); {
 		if index := len(channels); index < len(addresses) {
-			channel, err := client.newChannel(addresses[index])
+			channel, release, err := client.acquireChannel(ctx, addresses[index])
 			if err != nil {
 				return nil, index, err
 			}
-			defer channel.Close()
+			defer release()
 			channels = append(channels, channel)
 			go func() {
 				waitForHandshake(ctx, channel)

@@ -12,6 +12,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/cli/rowfile"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
@@ -96,15 +97,22 @@ type retentionChangeFlags struct {
 
 func newRetentionChangeCommand(app *app, isRemoval bool) *cobra.Command {
 	spans, flags := spanFlags{requiresSeparator: true}, retentionChangeFlags{}
+	var tuplesPath string
 	command := &cobra.Command{
 		Use: "remove SPAN", Short: "Remove the policy of exactly a span, whose keys then follow the enclosing one", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if !isRemoval && flags.keep == 0 {
+				return newInputError("--keep is missing, expected a duration such as 30d, or forever")
+			}
+			if command.Flags().Changed("tuples-from") {
+				if !spans.isEmpty() || flags.isDryRun {
+					return newInputError("--tuples-from cannot be combined with another span or --dry-run")
+				}
+				return app.setRetentions(command.Context(), tuplesPath, flags)
+			}
 			span, err := spans.getSpan(app)
 			if err != nil {
 				return err
-			}
-			if !isRemoval && flags.keep == 0 {
-				return newInputError("--keep is missing, expected a duration such as 30d, or forever")
 			}
 			return app.changeRetention(command.Context(), span, flags)
 		},
@@ -114,6 +122,7 @@ func newRetentionChangeCommand(app *app, isRemoval bool) *cobra.Command {
 	if !isRemoval {
 		command.Use, command.Short = "set SPAN --keep DURATION|forever", "Add a policy, or replace that of the same span"
 		set.Var(&flags.keep, "keep", "how long a row stays after its last write, such as 1min, 30d or 1y, or forever")
+		set.StringVar(&tuplesPath, "tuples-from", "", "set a policy, without a preview, for each line of this `file`, which is a value of --tuple; - is standard input")
 	}
 	command.Long = command.Short + ".\nA change that shortens the retention of a key has the preview, the confirmation and the limits of a purge.\n\n" +
 		spanHelp
@@ -183,6 +192,40 @@ func (app *app) changeRetention(ctx context.Context, span keyspan.Span, flags re
 		printRow(writer, "Span:", app.formatSpan(span))
 		printRow(writer, "Keep:", record.Keep)
 	})
+}
+
+// setRetentions sets one policy for each tuple in the file at path, after it has parsed all of them.
+func (app *app) setRetentions(ctx context.Context, path string, flags retentionChangeFlags) error {
+	input, err := app.openInput(path)
+	if err != nil {
+		return err
+	}
+	var spans []client.Span
+	err = rowfile.ReadLines(input, func(line []byte) error {
+		if slices.Contains(line, '\r') {
+			return errors.New("the tuple has a carriage return; end lines with LF or CRLF")
+		}
+		parsed, err := (&spanFlags{tuples: []string{string(line)}}).getSpan(app)
+		spans = append(spans, toClientSpan(parsed))
+		return err
+	})
+	if err != nil {
+		return newInputError("%s: %w", path, err)
+	}
+	if !flags.isConfirmed && time.Duration(flags.keep) != client.KeepForever {
+		question := fmt.Sprintf("Remove the rows of %s that are older than %s now, and the others as they age?", formatCount(len(spans), "span"), &flags.keep)
+		if err := app.confirmAction(question); err != nil {
+			return err
+		}
+	}
+	cluster, err := app.dialClient(ctx)
+	if err != nil {
+		return err
+	}
+	if err := cluster.SetRetentions(ctx, spans, time.Duration(flags.keep), client.RetentionOptions{AllowLarge: flags.allowsLarge}); err != nil {
+		return fmt.Errorf("%w. Other spans may have their policy; repeat the command to complete it", err)
+	}
+	return app.printResult(map[string]any{"policy_count": len(spans)}, func(writer io.Writer) { printRow(writer, "Policies:", len(spans)) })
 }
 
 // previewRetention shows the rows that a change makes due at once, and asks for confirmation unless isDryRun is set.

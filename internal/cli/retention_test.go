@@ -110,3 +110,33 @@ func TestShorteningRetentionNeedsRangeDelete(t *testing.T) {
 	require.Contains(t, listed, "30d")
 	require.NotContains(t, listed, "secret")
 }
+
+func TestRetentionIsSetForEachTupleOfAFile(t *testing.T) {
+	t.Parallel()
+	const channelCount = 1100
+	runner := newCommandRunner(t, localtest.StartCluster(t, local.Options{NodeCount: 5}))
+	runner.waitForExit(exitSuccess, "shard", "split", "--tuple", "12,500")
+	var tuples strings.Builder
+	for channel := range channelCount {
+		fmt.Fprintf(&tuples, "12,%d,data\n", channel)
+	}
+	setPolicies := func(input string, flags ...string) int {
+		return runner.runWithInput(input, append([]string{"retention", "set", "--tuples-from", "-", "--keep", "30d"}, flags...)...).exitCode
+	}
+	require.Equal(t, exitInvalidInput, setPolicies(tuples.String())) // It needs a confirmation.
+	require.Equal(t, exitInvalidInput, setPolicies(tuples.String(), "--yes", "--dry-run"))
+	require.Equal(t, exitInvalidInput, setPolicies(tuples.String()+"12,\"unterminated\n", "--yes"))
+	require.Empty(t, listPolicyRecords(runner))
+
+	require.Equal(t, exitSuccess, setPolicies("12,7,data\n\n12,7,data\n", "--yes"))
+	require.Len(t, listPolicyRecords(runner), 1)
+	require.Equal(t, exitSuccess, setPolicies(tuples.String(), "--yes"))
+	policies := listPolicyRecords(runner)
+	require.Len(t, policies, channelCount)
+	for _, policy := range policies {
+		require.Equal(t, "30d", policy.Keep)
+	}
+
+	runner.requireExit(exitSuccess, "purge", "settings", "--max-shards", "1")
+	require.Equal(t, exitInvalidInput, setPolicies("13\n12\n", "--yes")) // The limits of a purge apply to each span.
+}

@@ -3,6 +3,7 @@ package retentionset
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -106,14 +107,43 @@ func appendBlocks(blocks []*block, policies []Policy) []*block {
 			return appendBlocks(appendBlocks(blocks, policies[:middle]), policies[middle:])
 		}
 	}
+	return appendEncodedBlock(blocks, data)
+}
+
+// appendEncodedBlock appends the block of data, unless that is empty.
+func appendEncodedBlock(blocks []*block, data []byte) []*block {
 	if len(data) == 0 {
 		return blocks
 	}
 	encoded, err := decodeBlock(NewSegment(data))
 	if err != nil {
-		panic(fmt.Sprintf("encode %d retention policies: %v", len(policies), err))
+		panic(fmt.Sprintf("encode %d bytes of retention policies: %v", len(data), err))
 	}
 	return append(blocks, encoded)
+}
+
+// replacePolicy returns the blocks that have replacement in place of the policy of span, if any. It encodes only replacement, unless the block overflows.
+func (source *block) replacePolicy(span keyspan.Span, replacement []Policy) []*block {
+	startOffset, endOffset := 0, 0
+	for endOffset < len(source.data) {
+		policy, byteCount := cutPolicy(source.data[endOffset:])
+		order := CompareSpans(policy.Span, span)
+		if order > 0 {
+			break
+		}
+		if endOffset += byteCount; order < 0 {
+			startOffset = endOffset
+		}
+	}
+	var inserted []byte
+	for _, policy := range replacement {
+		inserted = appendPolicy(inserted, policy)
+	}
+	data := slices.Concat(source.data[:startOffset], inserted, source.data[endOffset:])
+	if len(data) > maxBlockBytes {
+		return appendBlocks(nil, slices.Collect((&block{data: data}).listPolicies))
+	}
+	return appendEncodedBlock(nil, data)
 }
 
 func decodeBlock(segment *lsm.MetadataSegment) (*block, error) {

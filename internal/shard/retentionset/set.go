@@ -147,15 +147,7 @@ func (set *Set) replacePolicy(span keyspan.Span, replacement ...Policy) *Set {
 		return newSet(appendBlocks(nil, replacement))
 	}
 	blockIndex := sort.Search(len(set.blocks)-1, func(index int) bool { return CompareSpans(set.blocks[index+1].first, span) > 0 })
-	changed := set.blocks[blockIndex]
-	policies := slices.AppendSeq(make([]Policy, 0, changed.policyCount+1), changed.listPolicies)
-	index, isFound := slices.BinarySearchFunc(policies, span, func(policy Policy, span keyspan.Span) int {
-		return CompareSpans(policy.Span, span)
-	})
-	if isFound {
-		policies = slices.Delete(policies, index, index+1)
-	}
-	encoded := appendBlocks(nil, slices.Insert(policies, index, replacement...))
+	encoded := set.blocks[blockIndex].replacePolicy(span, replacement)
 	return newSet(slices.Concat(set.blocks[:blockIndex], encoded, set.blocks[blockIndex+1:]))
 }
 
