@@ -80,6 +80,7 @@ and leaves its rows in place. Concurrent runs need different values of --generat
 	flags.Var((*durationFlag)(&config.Retention), "retention", "expiry removes the rows older than this")
 	flags.IntVar(&shardCount, "shards", 0, "first split the workload's keys into this many shards (default: 10, if they are in one shard)")
 	flags.Var(&valueBytes, "value-size", "the mean size of a message")
+	flags.BoolVar(&config.HasFullPosts, "full-posts", false, "give each message a nonce, an author entry, an add to its channel's total and two preconditions")
 	flags.BoolVar(&config.HasConditionalEdits, "conditional-edits", false, "give each edit a precondition")
 	flags.IntVar(&config.GeneratorCount, "generator-count", config.GeneratorCount, "the number of concurrent runs that divide the tenants")
 	flags.IntVar(&config.GeneratorIndex, "generator-index", 0, "this run's index among them, from 0")

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"os"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
 	"github.com/wilvane/tidemark/internal/workload"
+	"github.com/wilvane/tidemark/tuple"
 )
 
 func TestWorkloadRunReportsAndChecks(t *testing.T) {
@@ -42,6 +44,34 @@ func TestWorkloadRunReportsAndChecks(t *testing.T) {
 		}
 	}()
 	require.Contains(t, runner.requireExit(exitCheckFailed, arguments...).stdout, "lost_row")
+}
+
+func TestFullPostsAreCheckedAndCounted(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
+	report := runJSON[workload.Report](newCommandRunner(t, cluster),
+		"workload", "run", "--full-posts", "--rate=1000", "--duration=2s", "--tenants=20", "--rows-per-range-delete=0", "--shards=3")
+	require.Zero(t, report.ErrorCount)
+	require.Positive(t, report.Check.ReadCount)
+
+	store, err := client.Dial(t.Context(), client.Options{Endpoints: cluster.GetEndpoints()})
+	require.NoError(t, err)
+	defer store.Close()
+	const kindNonce, kindAuthor, kindTotal = 3, 4, 6
+	counts := map[int64]int64{}
+	for row, err := range store.Scan(t.Context(), workload.GetSpan(), client.ScanOptions{}).All() {
+		require.NoError(t, err)
+		elements, err := tuple.Unpack(row.Key)
+		require.NoError(t, err)
+		if kind := elements[2].(int64); kind == kindTotal {
+			counts[kind] += int64(binary.BigEndian.Uint64(row.Value))
+		} else {
+			counts[kind]++
+		}
+	}
+	require.Positive(t, counts[kindTotal])
+	require.Equal(t, counts[kindNonce], counts[kindTotal])
+	require.Equal(t, counts[kindAuthor], counts[kindTotal])
 }
 
 func TestWorkloadRefusesBadFlags(t *testing.T) {

@@ -76,6 +76,12 @@ func (database *ClusterDatabase) StartWrite(ctx context.Context, write *Write, d
 	if write.IfTimestamp != 0 {
 		batch.RequireTimestamp(write.Mutations[0].Key, write.IfTimestamp)
 	}
+	for _, key := range write.AbsentKeys {
+		batch.RequireAbsent(key)
+	}
+	if write.IncrementedKey != nil {
+		batch.Add(write.IncrementedKey, 1)
+	}
 	database.drawClient().WriteAsync(ctx, batch, done)
 	batch.Reset()
 	database.batches.Put(batch)

@@ -177,6 +177,10 @@ type Write struct {
 	WrittenBefore time.Time
 	// If IfTimestamp is not zero, the first mutation's key must have a visible version with it.
 	IfTimestamp client.Timestamp
+	// AbsentKeys must have no visible version. IncrementedKey, unless it is nil, is a counter that gains 1.
+	// The checker sees neither. Only a ClusterDatabase needs to support them.
+	AbsentKeys     [][]byte
+	IncrementedKey []byte
 }
 
 // Database is the system under test. Arguments are valid only until a method returns. Each method

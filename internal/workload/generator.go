@@ -45,6 +45,8 @@ func newOperationMix(config Config) operationMix {
 	rowCount := 2 + config.CrossShardShare + editsPerMessage
 	if config.HasOneRowCalls {
 		rowCount = 1 + editsPerMessage
+	} else if config.HasFullPosts {
+		rowCount += 3 // The nonce, the author entry and the total.
 	}
 	mix.weights[operationMessage], mix.weights[operationEdit], mix.weights[operationDelete] = 1, editsPerMessage, deletesPerMessage
 	if config.RowsPerRangeDelete > 0 {
@@ -115,7 +117,7 @@ func (generator *generator) generateRequest() *request {
 	generator.request = request{
 		operation: generator.mix.drawOperation(generator.random),
 		tenant:    generator.population.getTenant(target),
-		write:     Write{Mutations: generator.request.write.Mutations[:0]},
+		write:     Write{Mutations: generator.request.write.Mutations[:0], AbsentKeys: generator.request.write.AbsentKeys[:0]},
 	}
 	generator.nextWriteID += generator.stride
 	switch generator.request.operation {
@@ -174,10 +176,25 @@ func (generator *generator) generateMessage(target *channel) {
 		return
 	}
 	generator.addPut(target, kindIndex, generator.random.Uint64(), indexValueBytes)
+	if generator.config.HasFullPosts {
+		generator.completePost(target)
+	}
 	if generator.random.Float64() < generator.config.CrossShardShare {
 		request.distantTenant = request.tenant.distant
 		generator.addPut(&request.distantTenant.channels[0], kindMention, generator.nextWriteID, indexValueBytes)
 	}
+}
+
+// completePost adds the other parts of the post in docs/data-modelling.md. A flag that is never set stands for the membership.
+func (generator *generator) completePost(target *channel) {
+	const authorCount, authorShift = 16, 56
+	request := &generator.request
+	generator.addPut(target, kindNonce, rand.NewPCG(generator.nextWriteID, 0).Uint64(), writeIDBytes) // A later run has other nonces.
+	nonceKey := request.write.Mutations[len(request.write.Mutations)-1].Key
+	generator.addPut(target, kindAuthor, generator.random.Uint64N(authorCount)<<authorShift|request.sequence, indexValueBytes)
+	request.write.AbsentKeys = append(request.write.AbsentKeys, nonceKey, generator.keepBytes(appendKindKey(generator.buffer, target, kindArchived)))
+	request.write.IncrementedKey = generator.keepBytes(appendKindKey(generator.buffer, target, kindTotal))
+	request.rowCount++
 }
 
 func (generator *generator) generateRangeDelete(target *channel) {

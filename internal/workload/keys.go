@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
@@ -22,6 +23,11 @@ const (
 	kindIndex
 	// kindMention is the extra row of a cross-shard write.
 	kindMention
+	// These belong to Shape.HasFullPosts. The last two have one key in a channel, without a sequence.
+	kindNonce
+	kindAuthor
+	kindArchived
+	kindTotal
 )
 
 const (
@@ -61,6 +67,12 @@ func appendChannelKey(key []byte, target *channel) []byte {
 
 func appendKindKey(key []byte, target *channel, kind uint64) []byte {
 	return tuple.AppendUint(appendChannelKey(key, target), kind)
+}
+
+// isTotalKey reports whether key is a channel's counter.
+func isTotalKey(key []byte) bool {
+	var buffer [2]byte
+	return len(key) > channelKeyBytes && bytes.Equal(key[channelKeyBytes:], tuple.AppendUint(buffer[:0], kindTotal))
 }
 
 func appendPositionKey(key []byte, target *channel, kind, position uint64) []byte {

@@ -18,6 +18,8 @@ type Shape struct {
 	OlderPageShare float64
 	// HasOneRowCalls omits a message's index row and cross-shard row.
 	HasOneRowCalls bool
+	// HasFullPosts gives each message a nonce, an author entry, an add to its channel's total, and two preconditions.
+	HasFullPosts bool
 	// KeyPaddingBytes is the length of a pseudorandom string that ends each key.
 	KeyPaddingBytes int
 	// HasRandomKeys orders a channel's messages by a hash of their sequence numbers.
@@ -41,7 +43,11 @@ func (shape *Shape) validateShape() error {
 		burstError = fmt.Errorf("burst duration is %v, expected a positive duration of at most the burst period %v",
 			shape.BurstDuration, shape.BurstPeriod)
 	}
-	return errors.Join(burstError,
+	var postError error
+	if shape.HasFullPosts && shape.HasOneRowCalls {
+		postError = errors.New("full posts and one-row calls are both selected, expected at most one of them")
+	}
+	return errors.Join(burstError, postError,
 		checkRange("skew", shape.Skew, 0, maxSkew),
 		checkRange("get share", shape.GetShare, 0, 1),
 		checkRange("page row count", shape.PageRowCount, 1, maxPageRowCount),
