@@ -27,7 +27,7 @@ func (message message) readTuples(t *testing.T, title string) (tuples []string) 
 	require.NoError(t, err)
 	row := regexp.MustCompile(`(?m)^\| ` + title + ` \|.*$`).FindString(string(content))
 	variables := strings.NewReplacer("tenant", message.tenant, "channel", message.channel, "user", message.user, "sequence", message.sequence,
-		"hash", message.hash, " ", "", `"`, "")
+		"hash", message.hash, `"nonce"`, "nonce", "nonce", "n"+message.sequence, " ", "", `"`, "")
 	for _, match := range regexp.MustCompile("`\\((.*?)\\)`").FindAllStringSubmatch(row, -1) {
 		tuples = append(tuples, variables.Replace(match[1]))
 	}
@@ -50,10 +50,8 @@ func packHex(text string) string {
 // formatPost returns the commands that store the message's rows.
 func (message message) formatPost(t *testing.T) string {
 	key, index, author := message.readTuples(t, "Message")[0], message.readTuples(t, "Index entry")[0], message.readTuples(t, "Author entry")[0]
-	// The channel entry has the value that the manual of 0.11.0 prescribed.
-	return fmt.Sprintf("\ntidemark put --tuple %s text\ntidemark put --tuple %s ''\ntidemark put --tuple %s '%s %s %s'\ntidemark put --tuple %s %s\n",
-		key, index, author, packHex(key), packHex(index), packHex(author),
-		message.readTuples(t, "Channel entry")[0], strings.TrimSuffix(author, ","+message.sequence))
+	return fmt.Sprintf("\ntidemark put --tuple %s text\ntidemark put --tuple %s ''\ntidemark put --tuple %s %s\ntidemark put --tuple %s 0\n",
+		key, index, author, message.hash, message.readTuples(t, "Channel entry")[0])
 }
 
 // formatOperation returns the command that purges the spans in a row of the table of operations.
@@ -61,15 +59,21 @@ func (message message) formatOperation(t *testing.T, title string) string {
 	return "\ntidemark delete-range --yes --tuple " + strings.Join(message.readTuples(t, title), " --tuple ") + "\n"
 }
 
-// readErasureProcedure returns the script that erases a person. PYTHONPATH has only the client's module tuples, which needs no gRPC.
-func readErasureProcedure(t *testing.T) string {
+// formatPythonPath returns a command that provides chat.py and the client's module tuples, which needs no gRPC.
+func formatPythonPath(t *testing.T) string {
 	if _, err := exec.LookPath("python3"); err != nil {
 		t.Skip("the procedure needs python3")
 	}
 	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS("../../examples/chat")))
 	require.NoError(t, os.CopyFS(filepath.Join(directory, "tidemark"), os.DirFS("../../clients/python/src/tidemark")))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "tidemark", "__init__.py"), nil, 0o600))
-	return "\nexport PYTHONPATH=" + directory + readProcedure(t, "data-modelling.md", "Erasing one person")[0]
+	return "\nexport PYTHONPATH=" + directory
+}
+
+// readErasureProcedure returns the script that erases a person.
+func readErasureProcedure(t *testing.T) string {
+	return formatPythonPath(t) + readProcedure(t, "data-modelling.md", "Erasing one person")[0]
 }
 
 const listKeys = `
@@ -86,6 +90,7 @@ func TestProcedureErasesOnePerson(t *testing.T) {
 		message{"12", "general", "alice", "1", "h1"}.formatPost(t)+message{"13", "general", "bob", "1", "h1"}.formatPost(t)+
 		"list_keys | grep -v "+packHex(purged.readTuples(t, "Channel entry")[0])+" >expected"+
 		message{"12", "general", "bob", "2", "h1"}.formatPost(t)+message{"12", "random", "bob", "1", "h2"}.formatPost(t)+
+		"tidemark put --tuple "+purged.readTuples(t, "Member")[0]+" ''\ntidemark put --tuple "+purged.readTuples(t, "Nonce")[0]+" ''"+
 		readErasureProcedure(t)+`
 list_keys | diff expected -
 wc -l <expected # prints 8
@@ -120,7 +125,7 @@ func TestProcedureErasesNoPersonPartly(t *testing.T) {
 		message{"12", "general", "bob", "1", "h1"}.formatPost(t)+message{"12", "random", "bob", "1", "h2"}.formatPost(t)+`
 list_keys >expected
 mkdir failing
-printf '#!/bin/sh\ncase $1 in export) %s "$@" | head -n 3; exit 3; esac\nexec %s "$@"\n' "$PWD/tidemark" "$PWD/tidemark" >failing/tidemark
+printf '#!/bin/sh\ncase $1$2 in export--versions) %s "$@" | head -n 3; exit 3; esac\nexec %s "$@"\n' "$PWD/tidemark" "$PWD/tidemark" >failing/tidemark
 chmod +x failing/tidemark
 cat >procedure <<'END'`+readErasureProcedure(t)+`END
 PATH=$PWD/failing:$PATH bash procedure || echo $? >exit-code
@@ -133,9 +138,72 @@ func TestProcedureOffboardsOneTenant(t *testing.T) {
 	t.Parallel()
 	offboarded := message{"12", "general", "bob", "1", "h1"}
 	runProcedure(t, nil, listKeys+
-		message{"123", "general", "bob", "1", "h1"}.formatPost(t)+"tidemark put --tuple settings,123,general,archived ''\nlist_keys >expected"+
-		offboarded.formatPost(t)+message{"12", "random", "alice", "1", "h2"}.formatPost(t)+"tidemark put --tuple settings,12,general,archived ''"+
+		message{"123", "general", "bob", "1", "h1"}.formatPost(t)+"tidemark put --tuple 123,general,state,archived ''\nlist_keys >expected"+
+		offboarded.formatPost(t)+message{"12", "random", "alice", "1", "h2"}.formatPost(t)+"tidemark put --tuple 12,general,state,archived ''"+
 		offboarded.formatOperation(t, "Offboard a tenant")+`
 list_keys | diff expected -
 wc -l <expected # prints 5`)
+}
+
+// Bob's first message was edited before the case, and Alice is erased while it is open.
+func TestProcedureHoldsOnePersonWhileAnotherIsErased(t *testing.T) {
+	t.Parallel()
+	held, blocks := message{"12", "general", "bob", "1", "h1"}, readProcedure(t, "holds.md", "Holding one person")
+	member, key := held.readTuples(t, "Member")[0], held.readTuples(t, "Message")[0]
+	runProcedure(t, []string{"--history=20s", "--erasure-deadline=30s"}, formatPythonPath(t)+`
+list_copies() { tidemark scan --tuple held --output json | jq -r '[.rows[]?.value] | join(",")'; }
+require_member() { echo '{"op": "require", "tuple": [12, "general", "state", "member", "bob"], "if_timestamp": "'$1'"}'; }
+joined=$(tidemark put --tuple `+member+` '' --output json | jq -r .commit_timestamp)
+tidemark put --tuple author,12,bob,left 0
+tidemark hold create --tuple 12 --name case-17 # The procedure repeats this, which keeps the edit on a slow machine.`+
+		message{"12", "general", "alice", "2", "h1"}.formatPost(t)+held.formatPost(t)+"tidemark put --tuple "+key+" edited"+blocks[0]+`
+list_copies # prints text,edited
+tidemark get --tuple `+member+` --output json | jq -r '.rows[0].value' # prints case-17
+tidemark get --tuple author,12,bob --output json | jq -r '.rows[0].value' # prints case-17
+tidemark scan --tuple 12,left --output json | jq '.rows | length' # prints 0
+put='{"op": "put", "tuple": ["held", 12, "case-17", "bob", "general"], "append_timestamp": true, "value": "later"}'
+(require_member $joined; echo "$put") | tidemark batch - >/dev/null || echo $? >exit-code
+cat exit-code # prints `+strconv.Itoa(exitPreconditionFailed)+`
+(require_member $(tidemark get --tuple `+member+` --output json | jq -r '.rows[0].timestamp'); echo "$put") | tidemark batch -`+
+		held.formatOperation(t, "Purge a channel")+strings.ReplaceAll(readErasureProcedure(t), "bob", "alice")+`
+tidemark purge status erase-alice --output json | jq -r .state # prints erased
+list_copies # prints text,edited,later`+blocks[1]+`
+tidemark get --tuple `+member+` --output json | jq '.rows[0].value | length' # prints 0
+list_copies | wc -c # prints 1`)
+}
+
+func TestProcedureMigratesATenantsState(t *testing.T) {
+	t.Parallel()
+	migration := formatPythonPath(t) + readProcedure(t, "data-modelling.md", "Migrating from a policy per tenant")[0]
+	runProcedure(t, nil, listKeys+`
+tidemark retention set --tuple 12 --keep 30d --yes
+tidemark put --tuple settings,12,general,member,bob ''
+tidemark put --tuple 'settings,12,"7",archived' yes
+tidemark put --tuple settings,13,general,archived other
+tidemark add --tuple settings,12,general,total 41
+tidemark put --tuple 12,general,message,1,bob expired`+migration+`
+tidemark add --tuple 12,general,state,total 1`+migration+`
+tidemark retention set --tuple 12 --keep 1s --yes
+while [[ $(list_values) == *expired* ]]; do sleep 1; ((SECONDS < 300)); done
+tidemark get-counter --tuple 12,general,state,total --output json | jq -r .total # prints 42
+tidemark get --tuple '12,"7",state,archived' --output json | jq -r '.rows[0].value' # prints yes
+list_keys | xargs # prints `+strings.Join([]string{
+		packHex("author,12,bob,general"), packHex("settings,13,general,archived"),
+		hex.EncodeToString(tuple.MustPack(12, "7", "state", "archived")), hex.EncodeToString(tuple.MustPack(12, "7", "state", "created")),
+		packHex("12,general,state,created"), packHex("12,general,state,member,bob"), packHex("12,general,state,total"),
+	}, " "))
+}
+
+// The author entry names an index entry that only an export still has.
+func TestProcedureListsTheKeysOfEitherLayout(t *testing.T) {
+	t.Parallel()
+	runProcedure(t, nil, formatPythonPath(t)+`
+tidemark put --tuple 12,new,data,author,bob,1 h1
+tidemark put --tuple 12,old,author,bob,1 `+packHex("12,old,index,h2,1,bob")+`
+tidemark put --tuple 12,old,message,2,bob text
+tidemark put --tuple 12,old,message,bob,alice text
+python3 -m chat list-deletes 12,bob | jq -r '.key_hex // empty' | xargs # prints `+strings.Join([]string{
+		packHex("12,new,data,index,h1,1,bob"), packHex("12,new,data,message,1,bob"), packHex("12,old,index,h2,1,bob"), packHex("12,old,message,2,bob"),
+		packHex("12,new,data,author,bob,1"), packHex("12,old,author,bob,1"),
+	}, " "))
 }

@@ -58,12 +58,22 @@ func TestTutorialPolicyRemovesOnlyMessages(t *testing.T) {
 	blocks := readProcedure(t, "tutorial.md", "Tutorial: a chat channel")
 	policies := blocks[slices.IndexFunc(blocks, func(block string) bool { return strings.Contains(block, "retention set") })]
 	runProcedure(t, nil, `
-for key in 12,general,archived 12,general,member,alice 12,general,total 12,random,member,bob 13,general,message,1; do
+for key in 12,general,state,member,alice 12,general,state,total 12,random,state,member,bob 13,general,data,message,1; do
   tidemark put --tuple $key ${key//,/-}
 done
-tidemark put --tuple 12,general,message,1 expired`+strings.ReplaceAll(policies, "30d", "1s")+`
+tidemark put --tuple 12,general,data,message,1 expired`+strings.ReplaceAll(policies, "30d", "1s")+`
 while [[ $(list_values) == *expired* ]]; do sleep 1; ((SECONDS < 300)); done
-list_values # prints 12-general-archived,12-general-member-alice,12-general-total,12-random-member-bob,13-general-message-1`)
+list_values # prints ,12-general-state-member-alice,12-general-state-total,12-random-state-member-bob,13-general-data-message-1`)
+}
+
+// A call that sets the policy is lost.
+func TestTutorialChannelTakesNoPostWithoutItsPolicy(t *testing.T) {
+	t.Parallel()
+	blocks := readProcedure(t, "tutorial.md", "Tutorial: a chat channel")
+	posts, _, _ := strings.Cut(blocks[2], "\nlast=")
+	runProcedure(t, nil, "set +eu"+strings.Replace(blocks[0], "tidemark retention", "false", 1)+"created=${created:-1}"+blocks[1]+"joined=${joined:-1}"+posts+`
+post_message n1 hello
+tidemark scan --all --output json | jq '.rows | length' # prints 0`)
 }
 
 func TestProcedureMigratesUnderConcurrentWrites(t *testing.T) {
