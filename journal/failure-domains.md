@@ -47,3 +47,22 @@ Labels cost guests: over nine shapes, a node had up to 20 peers instead of 14, a
 - With four labelled machines, a node that starts while two are down has too few clocks, although its shard may have a quorum.
 - An overloaded leading region gets no relief from the others.
 - The systemd template passes `systemd-analyze verify`, but has not run under systemd.
+
+## Three regions
+
+The question for separate machines: with the leaders in the clients' region, does the loss of a region fail a read, a put or a purge?
+
+Nine four-core virtual machines in three sites 20 ms apart, 36 shards, and `messaging` at 30,000 rows/s from the leading site. Each row is one run.
+
+| Leaders | Write p50, p99 | Read p50, p99 |
+|---|---|---|
+| Anywhere | 52, 135 ms | 46, 114 ms |
+| `leader-zones` | 36, 75 ms | 31, 64 ms |
+
+| Faults within 62 s | Cutoff timeout | Failed reads and writes | Failed purges | Longest write | Violations |
+|---|---|---|---|---|---|
+| The leading region's nodes cut off for 10 s, and later another region for 8 s | 250 ms | 0 of 1.89 million | 1 of 1,847 | 995 ms | 0 |
+| The leading region's nodes cut off for 10 s, and later their power lost | 1 s | 0 of 1.89 million | 0 of 1,847 | 1,012 ms | 0 |
+
+All leaderships had returned by the end of the first run. Their return raised the write p99 to as much as 383 ms in single seconds.
+The medians are 11 to 16 ms above one round trip, which was not examined.
