@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"internal/lsm", "internal/raftlog", "internal/liveness", "internal/env/simenv"},
 	{"internal/manifest", "internal/visibility", "internal/transport"},
 	{"internal/table", "internal/framed", "internal/rowblock"},
-	{"internal/recipient", "internal/bootstrap", "internal/replica/raft", "internal/stagetrace"},
+	{"internal/recipient", "internal/bootstrap", "internal/replica/raft", "internal/stagetrace", "internal/admission"},
 	{"api", "internal/watermark", "internal/tombstone", "internal/env/statefile"},
 	{"tuple", "internal/checker", "internal/env", "internal/hlc", "internal/keyspan", "internal/identity", "internal/dirlock", "internal/tcpdial", "internal/prefetch", "internal/membudget", "internal/bufferpool", "internal/version", "internal/knownbug", "internal/virtualtime", "internal/limiter", "internal/plural", "internal/zone"},
 }

@@ -146,9 +146,7 @@ func (call *call) dispatch() {
 	}
 	if connection == nil {
 		call.handleFailure(routing.NewNoNodeError(call.retry.GetRoute()))
-	} else if err := connection.enqueue(call); errors.Is(err, errCongested) {
-		connection.refuseCall(call)
-	} else if err != nil {
+	} else if err := connection.enqueue(call); err != nil {
 		call.handleFailure(routing.NewTransportError(connection.node, err, false))
 	}
 }
@@ -282,6 +280,21 @@ func (call *call) getStallTimeout() time.Duration {
 		return routing.StallTimeout
 	}
 	return routing.StallTimeout << min(max(call.moveCount-promptMoveCount, 0), maxDoublings)
+}
+
+// getRemainingTime returns the time until the call ends, or zero if no attempt waits that long on a node.
+func (call *call) getRemainingTime() time.Duration {
+	if call.probe != nil {
+		return 0
+	}
+	endTime := call.startTime + call.client.options.Timeout
+	if deadline, hasDeadline := call.ctx.Deadline(); hasDeadline {
+		endTime = deadline.Sub(call.client.origin)
+	}
+	if endTime-call.attemptTime > routing.AttemptTimeout+busyTimeout {
+		return 0
+	}
+	return max(endTime-call.client.getTime(), 1)
 }
 
 // getEndCause returns why the call may not continue, or nil.

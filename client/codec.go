@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/grpc/mem"
@@ -64,15 +65,20 @@ type attempt struct {
 	id       writeID
 	cutoff   Timestamp
 	payload  []byte
+	// timeout is zero if the request carries none.
+	timeout time.Duration
 }
 
 // maxAttemptOverheadBytes exceeds what appendAttempt adds to a payload.
-const maxAttemptOverheadBytes = 96
+const maxAttemptOverheadBytes = 104
 
 // appendAttempt appends one element of a RequestBatch. The fields that differ between attempts
 // form a second encoded Request, which the decoder merges with the payload.
 func appendAttempt(buffer []byte, clientID uint64, attempt *attempt) []byte {
 	envelope := pb.Request{Tag: attempt.tag, Direct: attempt.isDirect}
+	if attempt.timeout != 0 {
+		envelope.SetTimeout(attempt.timeout)
+	}
 	if id := attempt.id; id.sequence != 0 {
 		envelope.Write = &pb.WriteRequest{
 			Id:                       &pb.RequestId{ClientId: clientID, Sequence: id.sequence, Timestamp: uint64(id.timestamp)},

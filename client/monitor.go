@@ -143,8 +143,9 @@ func (monitor *monitor) run() {
 			return
 		}
 		needsSweep := monitor.applyProbeResults(probeResults)
-		if isDue := needsSweep || now-monitor.sweepTime >= routing.SweepInterval; monitor.isSweepRequested.Swap(false) || isDue {
-			withdrawnCalls := monitor.sweepPending(now)
+		isRequested := monitor.isSweepRequested.Swap(false)
+		if isDue := needsSweep || now-monitor.sweepTime >= routing.SweepInterval; isRequested || isDue {
+			withdrawnCalls := monitor.sweepPending(now, isRequested || needsSweep)
 			if isDue {
 				monitor.sweepTime = now
 				clear(monitor.retryCounts)
@@ -227,7 +228,7 @@ func (client *Client) isLeaderResponsive(route *pb.Route, now time.Duration) boo
 }
 
 // sweepPending withdraws the attempts that have ended, timed out or have a new leader. It returns the oldest first.
-func (monitor *monitor) sweepPending(now time.Duration) (withdrawn []withdrawnCall) {
+func (monitor *monitor) sweepPending(now time.Duration, isUrgent bool) (withdrawn []withdrawnCall) {
 	version := monitor.client.routeVersion.Load()
 	hasNewRoutes := version != monitor.sweptVersion
 	monitor.sweptVersion = version
@@ -244,7 +245,7 @@ func (monitor *monitor) sweepPending(now time.Duration) (withdrawn []withdrawnCa
 			monitor.stalls[stall{connection.node, segment.Route}] = segment.Span
 		}
 		clear(monitor.leaderChecks)
-		withdrawn = append(withdrawn, connection.removePendingCalls(func(call *call) error {
+		withdrawn = append(withdrawn, connection.removePendingCalls(isUrgent || hasNewRoutes, func(call *call) error {
 			switch age := now - call.attemptTime; {
 			case call.probe == nil && call.getEndCause(now) != nil:
 				return errCallEnded

@@ -8,9 +8,9 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
-// A backlog is a queue of over maxUnsentCount calls for a node that answers, or a refusal with Error.HasBacklog. It is an overload
+// A backlog is a queue of over maxUnsentCount calls, or over the credit, for a node that answers, or a refusal with Error.HasBacklog. It is an overload
 // only if the number of pending calls keeps reaching new highs. A burst, the remainder of an outage and callers of bounded
-// concurrency do not cause that, however slow the nodes are, so their calls wait. See journal/limiter.md.
+// concurrency do not cause that, however slow the nodes are, so their calls wait. See journal/admission.md.
 const (
 	maxUnsentCount = initialWindowSize
 	// An overload is growthStepCount rises by 1/growthDivisor each, at least growthInterval apart.
@@ -18,8 +18,10 @@ const (
 	growthInterval                 = 500 * time.Millisecond
 	// backlogLifetime is how long a backlog, and an overload, outlast their last sign.
 	backlogLifetime = time.Second
-	// In an overload, a call waits for the window for at most maxUnsentTime, behind 1/queueDivisor of a window.
-	maxUnsentTime, queueDivisor = 500 * time.Millisecond, 8
+	// In an overload, a call waits behind the node's credit, or else 1/queueDivisor of a window, but at least minUnsentLimit.
+	queueDivisor, minUnsentLimit = 8, 8
+	// No call fails before it has waited for maxUnsentTime, so the longest flow always remains longer than those that are served.
+	maxUnsentTime = 100 * time.Millisecond
 )
 
 // overloadDetector decides whether the calls that meet a backlog fail instead of waiting. It is safe for concurrent use.
@@ -78,48 +80,63 @@ func (call *call) recordOutage() {
 	}
 }
 
-// mustShed records that call has met a backlog, and reports whether it fails for that. One that may have had an effect continues.
+// mustShed records that call has met a backlog, and reports whether it fails for that.
 func (call *call) mustShed(now time.Duration) bool {
 	detector := &call.client.overload
 	if call.retry.GetLastFailure().GetIsRateLimited() {
 		detector = &call.client.rateLimitOverload
 	}
-	if !detector.recordBacklog(now, call.client.pendingCalls.Load(), call.client.outageCalls.Load()) || call.hasClaim || call.mayHoldName {
+	return detector.recordBacklog(now, call.client.pendingCalls.Load(), call.client.outageCalls.Load()) && call.isSheddable()
+}
+
+// isSheddable is false for a call that may have had an effect.
+func (call *call) isSheddable() bool {
+	if call.hasClaim || call.mayHoldName {
 		return false
 	}
 	return call.retry.GetLastFailure() == nil || call.retry.GetFinalError(true).Code == pb.ErrorCode_ERROR_CODE_OVERLOADED
 }
 
-// mustRefuse reports whether a first attempt fails instead of waiting for the window. The caller holds mutex.
-func (connection *connection) mustRefuse(call *call) bool {
-	now, limit, pending := call.attemptTime, maxUnsentCount, &connection.pending
-	if connection.client.overload.hasBacklog(now) {
-		limit = pending.window.getSize() / queueDivisor
+// getUnsentLimit returns the number of unsent calls above which the connection has a backlog. The caller holds mutex.
+func (connection *connection) getUnsentLimit(now time.Duration) int {
+	switch window := &connection.pending.window; {
+	case window.credit != 0:
+		return max(window.credit, minUnsentLimit)
+	case connection.client.overload.hasBacklog(now):
+		return max(window.getSize()/queueDivisor, minUnsentLimit)
+	default:
+		return maxUnsentCount
 	}
-	unsentCount := pending.getUnsentCount()
-	switch pending.selectQueue(call) {
-	case &pending.urgent, &pending.retries:
-		return false
-	case &pending.purges: // A bulk job may take long to start them all.
-		unsentCount = min(unsentCount, len(pending.purges.calls))
-	}
-	// A silent node is not overloaded but failing, and its calls move to the next leader.
-	return unsentCount > limit && connection.getSilence(now) < backlogLifetime && call.mustShed(now)
 }
 
-// takeOverdueCalls removes the backlog that has formed before an overload was detected. The caller holds mutex.
-func (connection *connection) takeOverdueCalls(now time.Duration) (overdue []*call) {
-	queue := &connection.pending.firstAttempts
-	for index, endIndex := queue.firstIndex, queue.getEndIndex(); index < endIndex && connection.client.overload.isOverloaded(now); index++ {
-		switch call := queue.findCall(index); {
-		case call == nil:
-		case now-call.attemptTime <= maxUnsentTime:
-			return overdue
-		case call.mustShed(now):
-			overdue = append(overdue, queue.removeCall(index))
+// hasBacklog is false for a silent node, which is not overloaded but failing: its calls move to the next leader. The caller holds mutex.
+func (connection *connection) hasBacklog(now time.Duration) bool {
+	unsentCount := connection.pending.getUnsentCount()
+	return unsentCount > minUnsentLimit && unsentCount > connection.getUnsentLimit(now) && connection.getSilence(now) < backlogLifetime
+}
+
+// takeExcessCalls records a backlog. In an overload, it removes the calls above the limit from the longest flows. Purges have a
+// reserved share of the node, so they wait. The caller holds mutex.
+func (connection *connection) takeExcessCalls(now time.Duration) (excess []*call) {
+	client, pending := connection.client, &connection.pending
+	if !connection.hasBacklog(now) || !client.overload.recordBacklog(now, client.pendingCalls.Load(), client.outageCalls.Load()) {
+		return nil
+	}
+	limit := connection.getUnsentLimit(now)
+	for _, queue := range [...]*fairQueue{&pending.backlog, &pending.largeCalls} {
+		for queue.GetCount() > limit {
+			longest, isRemoved := queue.PopLongestIf(func(oldest *call) bool { return now-oldest.attemptTime > maxUnsentTime })
+			if !isRemoved {
+				break
+			}
+			if longest.isSheddable() {
+				excess = append(excess, longest)
+			} else {
+				pending.retries.addCall(longest)
+			}
 		}
 	}
-	return overdue
+	return excess
 }
 
 func (connection *connection) refuseCall(refused *call) {

@@ -5,12 +5,16 @@ import (
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/admission"
 	"github.com/wilvane/tidemark/internal/routing"
 )
 
 // retryWindowSize limits the window while retries wait. A failover's backlog then queues in the client,
 // where the older calls of a shard that recovers later can pass it.
 const retryWindowSize = 2048
+
+// While retries wait, one tag in firstAttemptPeriod goes to a first attempt, so that one tenant's retries do not block the others.
+const firstAttemptPeriod = 8
 
 // purgeWindowSize limits the purges that are sent after the last answered one. The rest of a bulk job waits in the client,
 // where other calls pass it.
@@ -49,34 +53,83 @@ func (queue *callQueue) removeCall(index uint64) *call {
 	return removed
 }
 
-// pendingCalls holds the unanswered calls of a connection.
-type pendingCalls struct {
-	// sent is indexed by tag.
-	sent callQueue
-	// Retries are sent before first attempts. Otherwise each would wait for the whole backlog again.
-	retries, firstAttempts callQueue
-	// urgent holds the probes and cutoffs, which are sent first. They do not wait for the window, nor move it past an unanswered call.
-	urgent callQueue
-	// purges holds their first attempts, and purgeTags the tags of those that were sent after the last answered one.
-	purges    callQueue
-	purgeTags []uint64
-	window    sendWindow
+// removeFirst needs a queue that is not empty.
+func (queue *callQueue) removeFirst() *call { return queue.removeCall(queue.firstIndex) }
+
+// fairQueue holds unsent calls, and is fair by cost over their key prefixes.
+type fairQueue struct{ admission.Queue[*call] }
+
+func (queue *fairQueue) addCall(added *call) {
+	first, second := admission.HashPrefixes(added.retry.Span.Start)
+	queue.PushValue(added, admission.GetRequestBytes(len(added.payload), 0)/admission.RequestOverheadBytes, first, second)
 }
 
-func (pending *pendingCalls) selectQueue(added *call) *callQueue {
+// callClass selects the queue of an unsent call.
+type callClass uint8
+
+const (
+	// Probes and cutoffs are sent first. They do not wait for the window, nor move it past an unanswered call.
+	classUrgent callClass = iota
+	// Purges and large calls keep their class in a retry, so that a bulk job never gets ahead of other calls.
+	classPurge
+	classLarge
+	// Retries are sent before most first attempts. Otherwise each would wait for the whole backlog again.
+	classRetry
+	classFirstAttempt
+)
+
+func (call *call) getClass() callClass {
 	switch {
-	case added.retry.GetLastFailure() != nil:
-		return &pending.retries
-	case added.probe != nil || added.retry.Operation == routing.OperationGetTimestamp:
-		return &pending.urgent
-	case (added.cutoff != 0 || added.isNamed) && !added.hasClaim:
-		return &pending.purges
+	case call.probe != nil || call.retry.Operation == routing.OperationGetTimestamp:
+		return classUrgent
+	case (call.cutoff != 0 || call.isNamed) && !call.hasClaim:
+		return classPurge
+	case len(call.payload) > maxSmallCallBytes:
+		return classLarge
+	case call.retry.GetLastFailure() != nil:
+		return classRetry
 	default:
-		return &pending.firstAttempts
+		return classFirstAttempt
 	}
 }
 
-func (pending *pendingCalls) addCall(added *call) { pending.selectQueue(added).addCall(added) }
+// pendingCalls holds the unanswered calls of a connection.
+type pendingCalls struct {
+	// sent is indexed by tag, and has sentCount calls.
+	sent      callQueue
+	sentCount int
+	// First attempts pass through arrivals, which costs no hashing. Those that one message leaves there move to backlog.
+	urgent, retries, arrivals   callQueue
+	backlog, purges, largeCalls fairQueue
+	// purgeTags holds the tags of the purges that were sent after the last answered one.
+	purgeTags   []uint64
+	window      sendWindow
+	largeWindow largeWindow
+}
+
+// addCall reports whether added is the only call of its queue.
+func (pending *pendingCalls) addCall(added *call) (isFirst bool) {
+	queue := &pending.arrivals
+	switch added.getClass() {
+	case classUrgent:
+		queue = &pending.urgent
+	case classRetry:
+		queue = &pending.retries
+	case classPurge:
+		pending.purges.addCall(added)
+		return pending.purges.GetCount() == 1
+	case classLarge:
+		pending.largeCalls.addCall(added)
+		return pending.largeCalls.GetCount() == 1
+	case classFirstAttempt:
+		if pending.backlog.GetCount() > 0 {
+			pending.backlog.addCall(added)
+			return false
+		}
+	}
+	queue.addCall(added)
+	return len(queue.calls) == 1
+}
 
 // sortRetries puts the oldest calls first. It changes their indexes.
 func (pending *pendingCalls) sortRetries() {
@@ -87,12 +140,22 @@ func (pending *pendingCalls) sortRetries() {
 
 // getUnsentCount omits urgent calls and purges. It may include removed calls, but is zero without an unsent one.
 func (pending *pendingCalls) getUnsentCount() int {
-	return len(pending.retries.calls) + len(pending.firstAttempts.calls)
+	return len(pending.retries.calls) + len(pending.arrivals.calls) + pending.backlog.GetCount() + pending.largeCalls.GetCount()
 }
 
-// removeSent removes and returns the call with tag, or nil.
-func (pending *pendingCalls) removeSent(tag uint64) *call {
+// removeCall removes and returns the sent call with tag, or nil.
+func (pending *pendingCalls) removeCall(tag uint64) *call {
 	removed := pending.sent.removeCall(tag)
+	if removed != nil {
+		pending.sentCount--
+		pending.largeWindow.removeCall(tag)
+	}
+	return removed
+}
+
+// removeSent is removeCall, and moves the windows.
+func (pending *pendingCalls) removeSent(tag uint64) *call {
+	removed := pending.removeCall(tag)
 	if index, isPurge := slices.BinarySearch(pending.purgeTags, tag); isPurge {
 		pending.purgeTags = pending.purgeTags[index+1:]
 	}
@@ -108,7 +171,7 @@ func (pending *pendingCalls) removeAnswered(response *pb.Response) *call {
 	if answered == nil || answered.retry.Operation != routing.OperationGetTimestamp && !response.Error.GetHasBacklog() {
 		return pending.removeSent(response.Tag)
 	}
-	pending.sent.removeCall(response.Tag)
+	pending.removeCall(response.Tag)
 	if index, isPurge := slices.BinarySearch(pending.purgeTags, response.Tag); isPurge {
 		pending.purgeTags = slices.Delete(pending.purgeTags, index, index+1)
 	}
@@ -119,23 +182,53 @@ func (pending *pendingCalls) removeAnswered(response *pb.Response) *call {
 // takeUnsent appends the calls of one message to calls, and returns an upper bound of their encoded
 // size. They get the highest tags, in order.
 func (pending *pendingCalls) takeUnsent(calls []*call) (taken []*call, size int) {
-	for _, queue := range [...]*callQueue{&pending.urgent, &pending.retries, &pending.purges, &pending.firstAttempts} {
-		endTag := pending.window.getEndTag()
-		if queue == &pending.retries {
-			endTag = min(endTag, pending.window.startTag+retryWindowSize)
+	for size < maxMessageBytes {
+		next := pending.takeNext(size == 0)
+		if next == nil {
+			break
 		}
-		for len(queue.calls) > 0 && (queue != &pending.purges || len(pending.purgeTags) < min(purgeWindowSize, pending.window.getSize()/2)) {
-			attemptSize := len(queue.calls[0].payload) + maxAttemptOverheadBytes
-			if (size > 0 && size+attemptSize > maxMessageBytes) || pending.sent.getEndIndex() >= endTag && queue != &pending.urgent {
-				return calls, size
-			}
-			next := queue.removeCall(queue.firstIndex)
-			if queue == &pending.purges {
-				pending.purgeTags = append(pending.purgeTags, pending.sent.getEndIndex())
-			}
-			pending.sent.addCall(next)
-			calls, size = append(calls, next), size+attemptSize
-		}
+		pending.sent.addCall(next)
+		pending.sentCount++
+		calls, size = append(calls, next), size+len(next.payload)+maxAttemptOverheadBytes
+	}
+	for len(pending.arrivals.calls) > 0 {
+		pending.backlog.addCall(pending.arrivals.removeFirst())
 	}
 	return calls, size
+}
+
+// takeNext removes the call that gets the next tag, or returns nil. A call above maxMessageBytes has a message of its own.
+func (pending *pendingCalls) takeNext(isMessageEmpty bool) *call {
+	if len(pending.urgent.calls) > 0 {
+		return pending.urgent.removeFirst()
+	}
+	tag, window := pending.sent.getEndIndex(), &pending.window
+	if tag >= window.getEndTag() {
+		return nil
+	}
+	hasTurn := func(queue *fairQueue) bool {
+		return queue.GetCount() > 0 && (isMessageEmpty || len(queue.PeekNext().payload) <= maxMessageBytes)
+	}
+	if len(pending.purgeTags) < min(purgeWindowSize, window.getSize()/2) && hasTurn(&pending.purges) {
+		pending.purgeTags = append(pending.purgeTags, tag)
+		return pending.purges.PopNext()
+	}
+	if pending.largeWindow.isOpen() && hasTurn(&pending.largeCalls) {
+		next := pending.largeCalls.PopNext()
+		pending.largeWindow.addCall(tag, len(next.payload))
+		return next
+	}
+	hasRetries, hasArrivals := len(pending.retries.calls) > 0, len(pending.arrivals.calls) > 0
+	switch {
+	case window.credit != 0 && pending.sentCount >= window.credit, hasRetries && tag >= window.startTag+retryWindowSize:
+		return nil
+	case hasRetries && (tag%firstAttemptPeriod != firstAttemptPeriod-1 || !hasArrivals && pending.backlog.GetCount() == 0):
+		return pending.retries.removeFirst()
+	case hasArrivals:
+		return pending.arrivals.removeFirst()
+	case pending.backlog.GetCount() > 0:
+		return pending.backlog.PopNext()
+	default:
+		return nil
+	}
 }

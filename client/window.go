@@ -1,6 +1,12 @@
 package client
 
-import pb "github.com/wilvane/tidemark/api/tidemarkpb"
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
 
 const (
 	// A window of 4,096 calls carries 100,000 calls per second only while they take under 40 ms.
@@ -9,6 +15,8 @@ const (
 	minBacklogWindowSize = 4
 	// responsesPerIncrease is how many responses that are not refusals widen the window by one.
 	responsesPerIncrease = 16
+	// creditLifetime keeps the calls of a stalled shard from holding a credit that no response renews.
+	creditLifetime = 500 * time.Millisecond
 )
 
 // sendWindow limits how far a connection sends beyond its highest answered tag. Later attempts wait
@@ -22,6 +30,9 @@ type sendWindow struct {
 	reduction int
 	// reducedTag is the first tag sent after the last reduction. Refusals below it belong to the same overload.
 	reducedTag uint64
+	// credit is the ResponseBatch.credit that arrived at creditTime, or zero.
+	credit     int
+	creditTime time.Duration
 }
 
 func (window *sendWindow) getSize() int {
@@ -47,5 +58,47 @@ func (window *sendWindow) recordResponse(tag, unsentTag uint64, failure *pb.Erro
 	default:
 		window.setSize(max(window.getSize()/2, minWindowSize))
 		window.reducedTag = unsentTag
+	}
+}
+
+const (
+	// Calls above maxSmallCallBytes are sent while those of the last largeCallLifetime have under largeWindowBytes unanswered.
+	maxSmallCallBytes, largeWindowBytes = 32 << 10, 8 << 20
+	largeCallLifetime                   = time.Second
+)
+
+// largeWindow bounds the bytes that are ahead of a small call, in the socket and in the node's budget for large requests.
+type largeWindow struct {
+	// calls are in the order of their tags.
+	calls     []largeCall
+	byteCount int
+}
+
+type largeCall struct {
+	tag       uint64
+	byteCount int
+	// observedTime is that of the first removeExpired after the call was sent, or zero.
+	observedTime time.Duration
+}
+
+func (window *largeWindow) isOpen() bool { return window.byteCount < largeWindowBytes }
+
+func (window *largeWindow) addCall(tag uint64, byteCount int) {
+	window.calls, window.byteCount = append(window.calls, largeCall{tag: tag, byteCount: byteCount}), window.byteCount+byteCount
+}
+
+func (window *largeWindow) removeCall(tag uint64) {
+	if index, isFound := slices.BinarySearchFunc(window.calls, tag, func(sent largeCall, tag uint64) int { return cmp.Compare(sent.tag, tag) }); isFound {
+		window.byteCount -= window.calls[index].byteCount
+		window.calls = slices.Delete(window.calls, index, index+1)
+	}
+}
+
+func (window *largeWindow) removeExpired(now time.Duration) {
+	for index := range window.calls {
+		window.calls[index].observedTime = cmp.Or(window.calls[index].observedTime, now)
+	}
+	for len(window.calls) > 0 && now-window.calls[0].observedTime > largeCallLifetime {
+		window.removeCall(window.calls[0].tag)
 	}
 }

@@ -41,9 +41,7 @@ func TestSendWindowFollowsTheHighestAnsweredTag(t *testing.T) {
 	require.Equal(t, 10, countSendable(), "the nine stalled calls do not hold the window")
 
 	// Calls that ended before they were sent take no part of it.
-	for index := pending.firstAttempts.firstIndex; index < 3*initialWindowSize; index++ {
-		pending.firstAttempts.removeCall(index)
-	}
+	pending.backlog.RemoveValues(func(*call) bool { return pending.backlog.GetCount() > 2*initialWindowSize })
 	pending.removeSent(10)
 	require.Equal(t, 1, countSendable())
 }

@@ -139,6 +139,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Keeping a node within its memory](memory-limit.md)
 - [Starved nodes](starved-nodes.md)
 - [One limiter, and overload by queue delay](limiter.md)
+- [Admission by class, delay and tenant](admission.md)
 - [Rate limits of spans](rate-limits.md)
 - [Latency after an overload](overload-recovery.md)
 - [Revocation](revocation.md)

@@ -1,5 +1,7 @@
 # One limiter, and overload by queue delay
 
+[Admission](admission.md) has replaced the node's part of this design.
+
 ## Problem
 
 After 14 s of overload, latency at 70% of the peak was normal again only after 12 to over 45 s. A node admitted a sixteenth of its memory

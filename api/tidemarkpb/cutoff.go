@@ -2,6 +2,7 @@ package tidemarkpb
 
 import (
 	"cmp"
+	math "math"
 	"time"
 )
 
@@ -52,6 +53,28 @@ func (request *Request) ShortenCutoffTimeout(elapsed time.Duration) {
 	if cutoff := request.GetTimestamp; cutoff != nil {
 		cutoff.CutoffTimeoutNanoseconds = uint64(max(cutoff.GetCutoffTimeout()-elapsed, 1))
 	}
+}
+
+// GetTimeout returns TimeoutMilliseconds.
+func (request *Request) GetTimeout() time.Duration {
+	return time.Duration(request.TimeoutMilliseconds) * time.Millisecond
+}
+
+// SetTimeout sets TimeoutMilliseconds to a value that is not zero.
+func (request *Request) SetTimeout(timeout time.Duration) {
+	request.TimeoutMilliseconds = uint32(min(max(timeout.Milliseconds()+1, 1), math.MaxUint32))
+}
+
+// ShortenTimeouts subtracts the time that the request has waited from all of its timeouts. It returns false if its caller has stopped waiting.
+func (request *Request) ShortenTimeouts(elapsed time.Duration) bool {
+	if request.TimeoutMilliseconds != 0 {
+		if elapsed >= request.GetTimeout() {
+			return false
+		}
+		request.TimeoutMilliseconds -= uint32(elapsed.Milliseconds())
+	}
+	request.ShortenCutoffTimeout(elapsed)
+	return true
 }
 
 // NewCutoffTimeoutError returns the error of a call whose default cutoff was not fixed within timeout.

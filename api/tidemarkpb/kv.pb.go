@@ -2255,9 +2255,11 @@ type Request struct {
 	// Its result is in Response.scan, whose encoded_rows are a MultiScanResponse that has only pages. It cannot be direct.
 	MultiScan *MultiScanRequest `protobuf:"bytes,11,opt,name=multi_scan,json=multiScan,proto3" json:"multi_scan,omitempty"`
 	// The authenticated caller. The server overwrites it.
-	Principal     string `protobuf:"bytes,15,opt,name=principal,proto3" json:"principal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Principal string `protobuf:"bytes,15,opt,name=principal,proto3" json:"principal,omitempty"`
+	// If not zero, the time for which the caller still waits. Once it has passed, a node that has not started the attempt answers OVERLOADED.
+	TimeoutMilliseconds uint32 `protobuf:"varint,125,opt,name=timeout_milliseconds,json=timeoutMilliseconds,proto3" json:"timeout_milliseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -2365,6 +2367,13 @@ func (x *Request) GetPrincipal() string {
 		return x.Principal
 	}
 	return ""
+}
+
+func (x *Request) GetTimeoutMilliseconds() uint32 {
+	if x != nil {
+		return x.TimeoutMilliseconds
+	}
+	return 0
 }
 
 // Response answers one Request with either error or the operation's result.
@@ -2616,8 +2625,10 @@ type ResponseBatch struct {
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	// Always zero.
 	BatchIntervalMicroseconds uint32 `protobuf:"varint,2,opt,name=batch_interval_microseconds,json=batchIntervalMicroseconds,proto3" json:"batch_interval_microseconds,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// If not zero, the node has a backlog, and the client should keep further requests until fewer than this many are unanswered.
+	Credit        uint32 `protobuf:"varint,125,opt,name=credit,proto3" json:"credit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -2660,6 +2671,13 @@ func (x *ResponseBatch) GetResponses() []*Response {
 func (x *ResponseBatch) GetBatchIntervalMicroseconds() uint32 {
 	if x != nil {
 		return x.BatchIntervalMicroseconds
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetCredit() uint32 {
+	if x != nil {
+		return x.Credit
 	}
 	return 0
 }
@@ -3544,7 +3562,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x1acutoff_timeout_nanoseconds\x18\x02 \x01(\x04R\x18cutoffTimeoutNanoseconds\x123\n" +
 	"\x16clips_to_loadable_keys\x18\x03 \x01(\bR\x13clipsToLoadableKeys\"4\n" +
 	"\x14GetTimestampResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"\x91\x04\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"\xc4\x04\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06direct\x18\x02 \x01(\bR\x06direct\x12/\n" +
@@ -3558,7 +3576,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	" \x01(\v2\x1c.tidemark.v1.GetUsageRequestR\bgetUsage\x12<\n" +
 	"\n" +
 	"multi_scan\x18\v \x01(\v2\x1d.tidemark.v1.MultiScanRequestR\tmultiScan\x12\x1c\n" +
-	"\tprincipal\x18\x0f \x01(\tR\tprincipal\"\x8f\x03\n" +
+	"\tprincipal\x18\x0f \x01(\tR\tprincipal\x121\n" +
+	"\x14timeout_milliseconds\x18} \x01(\rR\x13timeoutMilliseconds\"\x8f\x03\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x120\n" +
@@ -3575,10 +3594,11 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12$\n" +
 	"\x0eis_leader_busy\x18\x02 \x01(\bR\fisLeaderBusy\"@\n" +
 	"\fRequestBatch\x120\n" +
-	"\brequests\x18\x01 \x03(\v2\x14.tidemark.v1.RequestR\brequests\"\x84\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x14.tidemark.v1.RequestR\brequests\"\x9c\x01\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.tidemark.v1.ResponseR\tresponses\x12>\n" +
-	"\x1bbatch_interval_microseconds\x18\x02 \x01(\rR\x19batchIntervalMicroseconds\"\xb2\x02\n" +
+	"\x1bbatch_interval_microseconds\x18\x02 \x01(\rR\x19batchIntervalMicroseconds\x12\x16\n" +
+	"\x06credit\x18} \x01(\rR\x06credit\"\xb2\x02\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.tidemark.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +

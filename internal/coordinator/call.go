@@ -41,6 +41,8 @@ type job struct {
 	timeout time.Duration
 	// transferTime extends timeout, and that of each attempt, for a large write.
 	transferTime time.Duration
+	// isForwarded is set for a client's request, whose attempts pass the admission of the nodes that serve them.
+	isForwarded bool
 	// isCancelled stops the job's calls, whose callbacks then never run.
 	isCancelled bool
 }
@@ -172,6 +174,9 @@ func (call *shardCall) makeAttempt() {
 	}
 	if timeout += call.job.transferTime; relayedLeader != 0 {
 		request.Relay = &coordinatorpb.Relay{LeaderNodeId: uint32(relayedLeader), TimeoutNanoseconds: int64(timeout)}
+	}
+	if call.job.isForwarded && request.Request != nil {
+		request.Request.SetTimeout(timeout)
 	}
 	if call.replicaNode != 0 {
 		call.job.send(node, segment.Route, request, timeout, call.handleResponse)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/admission"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -25,9 +26,10 @@ import (
 const (
 	// requestTimeout limits the retries of a client's request on one shard.
 	requestTimeout = 10 * time.Second
-	// maxRequestCount and maxRequestBytes limit the client requests in progress.
-	maxRequestCount = 4096
-	maxRequestBytes = 64 << 20
+	// maxRequestCount and maxRequestBytes limit the requests in progress. A part of the count is left for cutoffs, purges and the
+	// node's own requests, and large requests leave room for those up to maxSmallRequestBytes.
+	maxRequestCount                       = maxForwardedCount + 4096
+	maxRequestBytes, maxSmallRequestBytes = 64 << 20, 4 << 10
 )
 
 var (
@@ -40,14 +42,16 @@ type Responder = func(*pb.Response)
 
 // Options configures a Coordinator.
 type Options struct {
-	NodeID   identity.NodeID
-	Loop     env.Loop
-	Clock    *hlc.Clock
-	Random   *rand.Rand
-	Logger   *slog.Logger
-	Store    *store.Store
-	Endpoint *rpc.Endpoint
-	Liveness *liveness.Monitor
+	NodeID identity.NodeID
+	Loop   env.Loop
+	Clock  *hlc.Clock
+	Random *rand.Rand
+	Logger *slog.Logger
+	Store  *store.Store
+	// Admission starts the clients' requests that peers forward.
+	Admission *admission.Controller
+	Endpoint  *rpc.Endpoint
+	Liveness  *liveness.Monitor
 	// Routes holds the data shards, and SystemRoutes the system shards. The coordinator
 	// adds the routes that it learns from responses.
 	Routes, SystemRoutes *routing.Cache
@@ -84,6 +88,7 @@ type Coordinator struct {
 	sequencer    routing.Sequencer
 	ledShards    map[identity.ShardID]*ledShard
 	requestBytes int
+	forwarding   forwardingState
 	router       *routing.Router
 	// heldRowBytes is the sum of all heldRows.
 	heldRowBytes int
@@ -115,6 +120,7 @@ func New(options Options) *Coordinator {
 		ledShards:     map[identity.ShardID]*ledShard{},
 		isUnavailable: map[identity.ShardID]bool{},
 	}
+	coordinator.forwarding = forwardingState{shares: admission.Shares{Limit: maxForwardedCount}, sources: map[identity.NodeID]*admission.Source{}}
 	coordinator.readWindows = readWindows{limitBytes: max(int(8*options.Store.GetBudgets().ReadResultBytes), pb.MaxMultiGetBytes),
 		byShard: map[identity.ShardID]*readWindow{}}
 	coordinator.router = routing.NewRouter(routing.RouterOptions{
@@ -149,7 +155,11 @@ func (coordinator *Coordinator) Serve(request *pb.Request, respond Responder) {
 }
 
 func (coordinator *Coordinator) serve(request *pb.Request, isSystem bool, respond Responder) {
-	size := request.SizeVT()
+	coordinator.runJob(&job{coordinator: coordinator, isSystem: isSystem, timeout: requestTimeout}, request, respond)
+}
+
+func (coordinator *Coordinator) runJob(job *job, request *pb.Request, respond Responder) {
+	size, isSystem := request.SizeVT(), job.isSystem
 	if !isSystem { // Client load must not starve the cluster's own metadata requests.
 		failure := coordinator.checkCapacity(size)
 		if failure != nil {
@@ -162,7 +172,6 @@ func (coordinator *Coordinator) serve(request *pb.Request, isSystem bool, respon
 		coordinator.endRequest(size)
 		respond(response)
 	}
-	job := &job{coordinator: coordinator, isSystem: isSystem, timeout: requestTimeout}
 	job.principal = cmp.Or(request.Principal, request.Write.GetPurge().GetPrincipal())
 	switch {
 	case request.Write != nil:
@@ -185,7 +194,7 @@ func (coordinator *Coordinator) serve(request *pb.Request, isSystem bool, respon
 // checkCapacity refuses, and counts, a client's request of size bytes that would exceed the limits.
 func (coordinator *Coordinator) checkCapacity(size int) *pb.Error {
 	stats := &coordinator.stats
-	if stats.ActiveRequestCount < maxRequestCount && coordinator.requestBytes+size <= maxRequestBytes {
+	if stats.ActiveRequestCount < maxRequestCount && (size <= maxSmallRequestBytes || coordinator.requestBytes+size <= maxRequestBytes) {
 		return nil
 	}
 	stats.RefusedCount++

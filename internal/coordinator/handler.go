@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/admission"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -50,8 +51,10 @@ func (coordinator *Coordinator) handleShardRequest(from identity.NodeID, request
 	case route == nil:
 		coordinator.replaceStaleRoute(request.IsSystem, request.Key, request.Generation)
 		handler.finish(&coordinatorpb.ShardResponse{Error: handler.newWrongShardError()})
+	case request.Request.GetTimeoutMilliseconds() != 0:
+		handler.admitRequest(from)
 	case request.Request != nil:
-		handler.serveRequest()
+		handler.serveRequest(admission.Ticket{})
 	case request.Command != nil:
 		handler.proposeCommand(request.Command)
 	case request.Restore != nil:
@@ -128,7 +131,8 @@ func (handler *shardHandler) proposeCommand(command *shardpb.Command) {
 	})
 }
 
-func (handler *shardHandler) serveRequest() {
+// serveRequest releases ticket with the response.
+func (handler *shardHandler) serveRequest(ticket admission.Ticket) {
 	options, request, user := &handler.coordinator.options, handler.request.Request, handler.request.Principal
 	if len(request.Write.GetMutations()) > maxRetainedMutationCount && handler.request.Relay == nil { // A relay passes the write on.
 		sent := handler.request
@@ -141,7 +145,7 @@ func (handler *shardHandler) serveRequest() {
 		operation = "forwarded_read"
 	}
 	respond := func(response *pb.Response) {
-		if handler.trace.IsForwarded {
+		if options.Admission.FinishRequest(ticket); handler.trace.IsForwarded {
 			options.Store.GetStages().FinishTrace(&handler.trace, operation, response.Error)
 		}
 		if response.Error != nil {

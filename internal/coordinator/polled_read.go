@@ -34,7 +34,7 @@ func (coordinator *Coordinator) joinSpanPoll(scan *pageScan) {
 	key := spanPollKey{string(scan.remaining.Start), string(scan.remaining.End), scan.job.isSystem}
 	poll := coordinator.openSpanPolls[key]
 	if poll == nil {
-		poll = &spanPoll{job: &job{coordinator: coordinator, isSystem: key.isSystem, timeout: scan.job.timeout}, span: scan.remaining}
+		poll = &spanPoll{job: &job{coordinator: coordinator, isSystem: key.isSystem, timeout: max(scan.job.timeout, requestTimeout)}, span: scan.remaining}
 		coordinator.openSpanPolls[key] = poll
 		coordinator.options.Loop.Defer(env.PhasePropose, func() {
 			delete(coordinator.openSpanPolls, key)

@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"container/heap"
 	"container/list"
-	"time"
 )
 
 type waiter struct {
-	weight    int64
-	done      func(isGranted bool)
-	startTime time.Duration
+	weight int64
+	done   func()
 	// owner is nil once the waiter has left its queue.
 	owner   *userQueue
 	element *list.Element
@@ -31,14 +29,11 @@ type fairQueue struct {
 	order userHeap
 	// virtualTime is that of the last grant. A user that begins to wait starts there, so being idle earns no priority.
 	virtualTime, sequence int64
-	// weight is the sum over all waiters, and startTime is when the queue was last empty.
-	weight    int64
-	startTime time.Duration
 }
 
 func (queue *fairQueue) addWaiter(user User, added *waiter) {
 	if len(queue.order) == 0 {
-		queue.startTime, queue.virtualTime = added.startTime, 0
+		queue.virtualTime = 0
 	}
 	owner := queue.users[user]
 	if owner == nil {
@@ -51,7 +46,6 @@ func (queue *fairQueue) addWaiter(user User, added *waiter) {
 		heap.Push(&queue.order, owner)
 	}
 	added.owner, added.element = owner, owner.waiters.PushBack(added)
-	queue.weight += added.weight
 }
 
 // getNextWaiter returns nil if the queue is empty.
@@ -73,7 +67,6 @@ func (queue *fairQueue) removeWaiter(removed *waiter) {
 	owner := removed.owner
 	owner.waiters.Remove(removed.element)
 	removed.owner = nil
-	queue.weight -= removed.weight
 	if owner.waiters.Len() == 0 {
 		heap.Remove(&queue.order, owner.heapIndex)
 		delete(queue.users, owner.user)

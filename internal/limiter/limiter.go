@@ -1,5 +1,5 @@
-// Package limiter bounds the use of one resource, shares it fairly between users, and refuses work by its queue delay.
-// Each stage of a node's request path has one Limiter. See journal/limiter.md.
+// Package limiter bounds the use of one resource, and shares it fairly between users.
+// Each memory budget of a node's request path is one Limiter. See journal/limiter.md.
 package limiter
 
 import (
@@ -17,8 +17,6 @@ type Limiter struct {
 	Limit int64
 	// GetDynamicLimit replaces Limit unless it is nil. It must not call the Limiter. GrantWaiters follows each increase.
 	GetDynamicLimit func() int64
-	// Delay is nil if no waiter is refused.
-	Delay *DelayPolicy
 
 	used, waiterCount atomic.Int64
 

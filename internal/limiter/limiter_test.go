@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -38,42 +37,15 @@ func TestWaitingUsersGetEqualWeights(t *testing.T) {
 	var limiter Limiter
 	var order strings.Builder
 	for _, user := range strings.Split("aaaaaaaaBBB", "") {
-		limiter.Enqueue(user, map[string]int64{"a": 1, "B": 3}[user], func(bool) { order.WriteString(user) })
+		limiter.Enqueue(user, map[string]int64{"a": 1, "B": 3}[user], func() { order.WriteString(user) })
 	}
 	limiter.Limit = 8
 	require.False(t, limiter.TryAcquire(1), "it would pass the waiters")
 	limiter.GrantWaiters()
-	limiter.Enqueue("c", 1, func(bool) { order.WriteString("c") })
+	limiter.Enqueue("c", 1, func() { order.WriteString("c") })
 	limiter.Release(100)
 	require.Equal(t, "aBaaaBcaaaBa", order.String())
 	require.Empty(t, limiter.queue.users)
-}
-
-func TestOnlyLateWaitersOfALastingQueueAreRefused(t *testing.T) {
-	var now time.Duration
-	limiter := Limiter{Limit: 2, Delay: &DelayPolicy{MaxDelay: 10, BurstDuration: 100, GetTime: func() time.Duration { return now }}}
-	refusedCounts := map[string]int{}
-	enqueue := func(user string) {
-		limiter.Enqueue(user, 1, func(isGranted bool) {
-			if !isGranted {
-				refusedCounts[user]++
-			}
-		})
-	}
-	for range 20 {
-		enqueue("heavy")
-	}
-	now = 100
-	limiter.Release(2)
-	require.Empty(t, refusedCounts)
-	enqueue("light")
-	now = 101
-	limiter.Release(2)
-	require.Equal(t, map[string]int{"heavy": 13}, refusedCounts)
-	now = time.Hour
-	limiter.Release(2)
-	require.Equal(t, map[string]int{"heavy": 13}, refusedCounts, "a queue that fits in the limit is never refused")
-	require.Zero(t, limiter.CountWaiters())
 }
 
 func TestCancelledWaitsLeakNoWeight(t *testing.T) {

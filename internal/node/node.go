@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/access"
+	"github.com/wilvane/tidemark/internal/admission"
 	"github.com/wilvane/tidemark/internal/backup"
 	"github.com/wilvane/tidemark/internal/coordinator"
 	"github.com/wilvane/tidemark/internal/directory"
@@ -32,6 +33,8 @@ import (
 	"github.com/wilvane/tidemark/internal/store/inspection"
 	"github.com/wilvane/tidemark/internal/transport"
 )
+
+const defaultMaxQueuedBytes = 32 << 20
 
 // Identity names a node and its cluster.
 type Identity struct {
@@ -77,14 +80,19 @@ type Config struct {
 	// These are described in liveness.Options.
 	GetCPUTime, GetBusyTime            func() time.Duration
 	GetStolenShare, GetReadUtilization func() float64
+	// These are described in admission.Options.
+	MaxQueuedBytes, MaxAdmissionLimit int64
+	LacksCores                        func() bool
 	// OnFailure runs on the loop after an error that the node must not survive, such as a failed fsync.
 	OnFailure func(error)
 }
 
 // Node is a running node. Its parts belong to Loop.
 type Node struct {
-	Loop        env.Loop
-	Store       *store.Store
+	Loop  env.Loop
+	Store *store.Store
+	// Admission precedes Serve.
+	Admission   *admission.Controller
 	Coordinator *coordinator.Coordinator
 	Directory   *directory.Directory
 	Purges      *purge.Service
@@ -98,7 +106,8 @@ type Node struct {
 	// Routes has the data shards, and SystemRoutes the system shards.
 	Routes, SystemRoutes *routing.Cache
 	recovery             recovery.NodeState
-	admitRequest         RequestHandler
+	// serveAdmittedFunc is bound once, to avoid an allocation for each request.
+	serveAdmittedFunc func(*pb.Request, store.Responder)
 }
 
 // Start recovers the node from its data directory. It blocks, and is called before the loop runs.
@@ -132,8 +141,13 @@ func Start(config Config) (*Node, error) {
 		return nil, errors.Join(err, node.Close())
 	}
 	node.Liveness.SetOutageCallback(node.Store.TransferAroundCutLinks)
+	node.Admission = admission.New(admission.Options{
+		Loop: config.Loop, MaxQueuedBytes: cmp.Or(config.MaxQueuedBytes, defaultMaxQueuedBytes), MaxLimit: config.MaxAdmissionLimit,
+		GetBusyTime: config.GetBusyTime, LacksCores: config.LacksCores, LacksScanWorkers: node.Store.LacksScanWorkers,
+	})
 	node.Coordinator = coordinator.New(coordinator.Options{
-		NodeID: nodeID, Loop: config.Loop, Clock: config.Clock, Random: config.Random, Logger: config.Logger, Store: node.Store,
+		Admission: node.Admission,
+		NodeID:    nodeID, Loop: config.Loop, Clock: config.Clock, Random: config.Random, Logger: config.Logger, Store: node.Store,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Routes: node.Routes, SystemRoutes: node.SystemRoutes,
 		LostSpans: config.Recovery.History.GetLastPlan().ListLostSpans(),
 		CheckPeer: func(peer identity.NodeID) *pb.Error { return node.Directory.CheckPeerRelease(peer) },
@@ -158,7 +172,7 @@ func Start(config Config) (*Node, error) {
 	node.RateLimits = ratelimit.New(ratelimit.Options{
 		Loop: config.Loop, Directory: node.Directory, Endpoint: node.Endpoint, Routes: node.Routes, Logger: config.Logger,
 	})
-	node.admitRequest = chainAdmission(node.serveAdmitted, node.RateLimits)
+	node.serveAdmittedFunc = node.serveAdmitted
 	node.Feeds = feed.New(feed.Options{
 		ClusterID: config.Identity.ClusterID, MaxBufferedBytes: int(node.makeStoreOptions(config).Budgets.FeedBytes),
 		Loop: config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store,
@@ -220,10 +234,10 @@ func (node *Node) makeStoreOptions(config Config) store.Options {
 
 // Serve answers a validated request. Only the loop may call it; respond runs on any goroutine.
 func (node *Node) Serve(request *pb.Request, respond store.Responder) {
-	node.admitRequest(request, respond)
+	node.RateLimits.AdmitRequest(request, respond, node.serveAdmittedFunc)
 }
 
-// serveAdmitted follows the last stage of admission.
+// serveAdmitted follows the rate limits.
 func (node *Node) serveAdmitted(request *pb.Request, respond store.Responder) {
 	if request.Write.IsPurge() {
 		node.Purges.ServePurge(request, respond, node.serveRequest)
@@ -239,7 +253,7 @@ func (node *Node) serveRequest(request *pb.Request, respond store.Responder) {
 	case request.Direct:
 		node.Access.ServeDirect(request, respond)
 	default:
-		node.Coordinator.Serve(request, respond)
+		node.Coordinator.ServeClient(request, respond)
 	}
 }
 

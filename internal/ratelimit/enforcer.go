@@ -82,7 +82,7 @@ func (enforcer *Enforcer) GetStats() Stats {
 	return Stats{LimitCount: len(enforcer.buckets), RefusedCount: enforcer.refusedCount}
 }
 
-// AdmitRequest implements node.AdmissionStage. It never delays a request.
+// AdmitRequest refuses request through respond, or passes it to serve at once.
 func (enforcer *Enforcer) AdmitRequest(request *pb.Request, respond func(*pb.Response), serve func(*pb.Request, func(*pb.Response))) {
 	if len(enforcer.buckets) > 0 {
 		respond = enforcer.chargeRequest(request, respond)

@@ -3,6 +3,7 @@ package replica
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
@@ -19,6 +20,26 @@ type readMemory struct {
 	// mutex guards the reads that wait.
 	mutex                  sync.Mutex
 	smallReads, largeReads []*read
+	// runningLargeCount is at most maxSharedCount until sharingEndTime, which leaves half of the cores to small reads and writes.
+	runningLargeCount, maxSharedCount int
+	sharingEndTime                    atomic.Int64
+}
+
+// sharingTime is how long readMemory.maxSharedCount outlasts the last small read or write.
+const sharingTime = time.Second
+
+// LacksScanWorkers reports whether a read that is not small waits for a core or for memory. It is safe for concurrent use.
+func (host *Host) LacksScanWorkers() bool {
+	host.readMemory.mutex.Lock()
+	defer host.readMemory.mutex.Unlock()
+	return len(host.readMemory.largeReads) > 0
+}
+
+// canRunRead is called under the mutex of readMemory.
+func (host *Host) canRunRead(next *read) bool {
+	memory := &host.readMemory
+	return host.hasReadMemory(next) && (next.isSmall() || memory.runningLargeCount < memory.maxSharedCount ||
+		int64(host.Loop.GetMonotonicTime()) >= memory.sharingEndTime.Load())
 }
 
 // hasReadMemory gives small reads a higher limit, so that running scans never delay them.
@@ -49,10 +70,12 @@ func (host *Host) takeWaitingRead(added *read) *read {
 		memory.smallReads = append(memory.smallReads, added)
 	}
 	for _, queue := range [...]*[]*read{&memory.smallReads, &memory.largeReads} {
-		if waiting := *queue; len(waiting) > 0 && host.hasReadMemory(waiting[0]) {
+		if waiting := *queue; len(waiting) > 0 && host.canRunRead(waiting[0]) {
 			first := waiting[0]
 			waiting[0], *queue = nil, waiting[1:]
-			memory.usedBytes.Add(first.getReservedBytes())
+			if memory.usedBytes.Add(first.getReservedBytes()); !first.isSmall() {
+				memory.runningLargeCount++
+			}
 			return first
 		}
 	}
@@ -72,10 +95,10 @@ func (host *Host) runBlockingRead(added *read) {
 // runWaitingRead queues added unless it is nil, and answers the first read that has memory. It runs on a worker.
 func (host *Host) runWaitingRead(added *read) {
 	if next := host.takeWaitingRead(added); next != nil {
-		reservedBytes := next.getReservedBytes()
+		reservedBytes, isLarge := next.getReservedBytes(), !next.isSmall()
 		next.tryRespond(lsm.ReadBlocking)
 		host.runningReadCount.Add(-1)
-		host.releaseReadMemory(reservedBytes)
+		host.releaseReadMemory(reservedBytes, isLarge)
 	}
 }
 
@@ -83,15 +106,17 @@ func (host *Host) runWaitingRead(added *read) {
 func (host *Host) chargeResult(rowBytes int64) {
 	if rowBytes >= minChargedResultBytes {
 		host.readMemory.usedBytes.Add(rowBytes)
-		host.Loop.Post(func() { host.releaseReadMemory(rowBytes) })
+		host.Loop.Post(func() { host.releaseReadMemory(rowBytes, false) })
 	}
 }
 
 // releaseReadMemory resumes one waiting read, which in turn resumes the next.
-func (host *Host) releaseReadMemory(byteCount int64) {
+func (host *Host) releaseReadMemory(byteCount int64, endsLargeRead bool) {
 	memory := &host.readMemory
 	memory.mutex.Lock()
-	memory.usedBytes.Add(-byteCount)
+	if memory.usedBytes.Add(-byteCount); endsLargeRead {
+		memory.runningLargeCount--
+	}
 	waitingCount := len(memory.smallReads) + len(memory.largeReads)
 	memory.mutex.Unlock()
 	if waitingCount > 0 {

@@ -175,7 +175,7 @@ func (server *Server) listStats() map[string]any {
 		"loop": server.Loop.GetStats(), "transport": server.Network.GetStats(), "rpc": node.Endpoint.GetStats(),
 		"liveness": node.Liveness.GetStats(), "store": node.Store.GetStats(), "coordinator": node.Coordinator.GetStats(),
 		"directory": node.Directory.GetStats(), "purge": node.Purges.GetStats(), "merge": node.Directory.Merges.GetStats(),
-		"backup": node.Backups.GetStats(), "feed": node.Feeds.GetStats(),
+		"backup": node.Backups.GetStats(), "feed": node.Feeds.GetStats(), "admission": node.Admission.GetStats(),
 	}
 }
 

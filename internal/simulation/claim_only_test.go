@@ -51,7 +51,7 @@ func TestRefusalAfterAClaimOnlyFreesTheName(t *testing.T) {
 }
 
 func TestOverloadAfterAClaimKeepsTheCutoff(t *testing.T) {
-	const forwardingLimit = 4096
+	const forwardingLimit = 16384
 	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 		t, write := scenario.t, scenario.makePurge("job", 1, 2)
 		write.Cutoff = scenario.servePut(gateway, 1)

@@ -111,7 +111,7 @@ func (client *client) sendAttempt(target *machine, request *pb.Request, done fun
 		target.requestCount++
 		process.Post(func() {
 			cluster.recordCutoffDeadline(request)
-			cluster.serveThroughGate(target, received, func(response *pb.Response) {
+			cluster.admitRequest(target, received, func(response *pb.Response) {
 				if responseCount++; responseCount > 1 {
 					cluster.reportFailure("node %d responded twice to %v", id, request)
 				}

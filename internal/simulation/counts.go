@@ -41,6 +41,7 @@ func (counts Counts) addNode(process *node.Node) {
 	if process == nil {
 		return
 	}
+	counts.addAdmission(process.Admission.GetStats())
 	store, coordinator := process.Store.GetStats(), process.Coordinator.GetStats()
 	counts.Add(Counts{
 		"replica: elections won":                    store.Replicas.ElectionsWon,

@@ -92,6 +92,9 @@ func (store *Store) GetStats() Stats {
 // GetLogSyncDurations returns the histogram of the log's syncs.
 func (store *Store) GetLogSyncDurations() *stagetrace.Histogram { return store.log.GetSyncDurations() }
 
+// LacksScanWorkers is described in replica.Host.
+func (store *Store) LacksScanWorkers() bool { return store.host.LacksScanWorkers() }
+
 // GetStages returns the recorder of the node's requests.
 func (store *Store) GetStages() *stagetrace.Recorder { return store.host.Stages }
 

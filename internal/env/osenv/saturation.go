@@ -5,11 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	saturationSampleInterval = 500 * time.Millisecond
+	saturationSampleInterval, urgentSampleInterval = 500 * time.Millisecond, 200 * time.Millisecond
 	// maxWaitShare is the time that threads may wait for a core, relative to the time that they run.
 	maxWaitShare = 0.5
 )
@@ -17,28 +18,43 @@ const (
 // saturationMeter tells from the kernel's scheduler statistics whether the process lacks cores.
 type saturationMeter struct {
 	mutex             sync.Mutex
-	nextSampleTime    time.Time
+	sampleTime        time.Time
 	runTime, waitTime time.Duration
-	isSaturated       bool
+	isSaturated       atomic.Bool
 }
 
 // IsSaturated implements env.Executor. It describes the time between its last two samples, and is false
 // on a kernel without scheduler statistics.
 func (executor *Executor) IsSaturated() bool {
+	executor.saturation.updateSample(saturationSampleInterval)
+	return executor.saturation.isSaturated.Load()
+}
+
+// WasSaturated returns the last result of IsSaturated without waiting for the kernel, and starts a newer sample.
+func (executor *Executor) WasSaturated() bool {
 	meter := &executor.saturation
+	if meter.mutex.TryLock() {
+		if time.Since(meter.sampleTime) >= urgentSampleInterval {
+			go meter.updateSample(urgentSampleInterval)
+		}
+		meter.mutex.Unlock()
+	}
+	return meter.isSaturated.Load()
+}
+
+func (meter *saturationMeter) updateSample(maxAge time.Duration) {
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
-	if now := time.Now(); now.After(meter.nextSampleTime) {
-		meter.nextSampleTime = now.Add(saturationSampleInterval)
+	if now := time.Now(); now.Sub(meter.sampleTime) >= maxAge {
+		meter.sampleTime = now
 		meter.addSample(readSchedulerTimes())
 	}
-	return meter.isSaturated
 }
 
 // addSample takes the totals of all threads, which fall when a thread ends.
 func (meter *saturationMeter) addSample(runTime, waitTime time.Duration) {
 	if runTime > meter.runTime {
-		meter.isSaturated = float64(waitTime-meter.waitTime) > maxWaitShare*float64(runTime-meter.runTime)
+		meter.isSaturated.Store(float64(waitTime-meter.waitTime) > maxWaitShare*float64(runTime-meter.runTime))
 	}
 	meter.runTime, meter.waitTime = runTime, waitTime
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/admission"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/limiter"
 	"github.com/wilvane/tidemark/internal/server/guard"
@@ -48,7 +49,7 @@ func (server *Server) admitRequest(caller guard.Caller, request *pb.Request, res
 		return reservedBytes, nil
 	}
 	spanCount := len(write.GetRangeDeletes()) + len(request.GetTimestamp.GetSpans()) + len(request.MultiScan.GetSpans())
-	byteCount := guard.GetRequestBytes(request.SizeVT(), len(write.GetMutations())+spanCount)
+	byteCount := admission.GetRequestBytes(request.SizeVT(), len(write.GetMutations())+spanCount)
 	if budget := server.Budgets.GetRequestBudget(byteCount); !budget.TryAcquire(byteCount) {
 		return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"the requests in flight on this node reach its limit of %d bytes", budget.Limit)

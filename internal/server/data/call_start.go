@@ -4,40 +4,23 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/admission"
 	"github.com/wilvane/tidemark/internal/prefetch"
 )
 
-// maxGroupWeight ends a callGroup. It is a user's turn in the scheduler's queue.
-const maxGroupWeight = 16
-
-// callGroup holds consecutive calls of one user, which wait in the scheduler as one. Queueing each alone would take a
-// third of a saturated loop's time, so a backlog would lower the rate at which the loop can end it.
-type callGroup struct {
-	calls               []*streamCall
-	user                schedulerUser
-	weight, queuedBytes int64
-}
-
-// start runs on the loop.
-func (call *streamCall) start() {
-	var waiting callGroup
-	call.stream.server.startOrAddCall(call, &waiting)
-	call.stream.server.queueGroup(&waiting)
-}
-
 // startCalls runs on the loop, for calls that another goroutine has admitted since the monotonic time startTime.
 func (server *Server) startCalls(calls []*streamCall, startTime time.Duration) {
-	var waiting callGroup
 	queueTime := server.Loop.GetMonotonicTime() - startTime
 	for group := range slices.Chunk(calls, stageGroupSize) {
 		prefetchCalls(group)
 		for _, call := range group {
 			call.request.ShortenCutoffTimeout(queueTime)
-			server.startOrAddCall(call, &waiting)
+			call.start()
 		}
 	}
-	server.queueGroup(&waiting)
 }
 
 // prefetchCalls overlaps the cache misses of requests that another core has decoded, or that have waited.
@@ -62,41 +45,57 @@ func prefetchCalls(calls []*streamCall) {
 	}
 }
 
-// startOrAddCall adds call to waiting unless it starts in this cycle. queueGroup must follow.
-func (server *Server) startOrAddCall(call *streamCall, waiting *callGroup) {
-	server.Loop.CountRequest()
-	if server.scheduler.tryStart(call.request, call.chargedBytes) {
-		call.dispatchRequest()
-		return
+// start runs on the loop.
+func (call *streamCall) start() {
+	call.stream.server.Loop.CountRequest()
+	if admission.IsLongScan(call.request) {
+		call.stream.queueScan(call)
+	} else {
+		call.startOrEnqueue()
 	}
-	user, weight := newSchedulerUser(call.stream, call.request), getRequestWeight(call.chargedBytes)
-	if user != waiting.user || waiting.weight+weight > maxGroupWeight {
-		server.queueGroup(waiting)
-	}
-	waiting.calls, waiting.user = append(waiting.calls, call), user
-	waiting.weight, waiting.queuedBytes = waiting.weight+weight, waiting.queuedBytes+getQueuedBytes(call.chargedBytes)
 }
 
-// queueGroup empties waiting.
-func (server *Server) queueGroup(waiting *callGroup) {
-	if len(waiting.calls) == 0 {
-		return
+func (call *streamCall) startOrEnqueue() {
+	if controller := call.stream.server.admission; controller.TryStart(&call.ticket, call.request, call.chargedBytes) {
+		call.serveRequest()
+	} else {
+		controller.Enqueue(call, &call.stream.source, &call.ticket, call.request, call.chargedBytes)
 	}
-	calls, queueTime := waiting.calls, server.GetUptime()
-	server.scheduler.queueWork(waiting.user, waiting.weight, waiting.queuedBytes, func(refusal *pb.Response) {
-		prefetchCalls(calls)
-		waitTime := server.GetUptime() - queueTime
-		for _, call := range calls {
-			switch {
-			case refusal != nil:
-				call.queueResponse(refusal)
-			case call.stream.isClosed.Load():
-				call.queueResponse(&pb.Response{})
-			default:
-				call.request.ShortenCutoffTimeout(waitTime)
-				call.dispatchRequest()
-			}
-		}
-	})
-	*waiting = callGroup{}
+}
+
+// Resume implements admission.Waiter. A request whose caller has gone does not run.
+func (call *streamCall) Resume(refusal *pb.Response) {
+	switch stream := call.stream; {
+	case refusal != nil:
+		call.queueResponse(refusal)
+	case stream.isClosed.Load():
+		call.queueResponse(newAbandonedResponse())
+	default:
+		call.serveRequest()
+	}
+}
+
+func newAbandonedResponse() *pb.Response {
+	return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the caller cancelled the request before it started")}
+}
+
+func (call *streamCall) serveRequest() {
+	server, request := call.stream.server, call.request
+	if call.request = nil; request.Write != nil && call.isDirect && !request.Write.IsPurge() {
+		server.serveTraced(&call.trace, request, server.newWriteResponder(call))
+	} else {
+		server.serveTraced(&call.trace, request, call.queueResponse)
+	}
+}
+
+// addCredit completes the last batch with ResponseBatch.credit, under the stream's mutex. The requests that have started
+// do not count against waitingCredit, because some of them may wait for an unavailable shard.
+func (stream *clientStream) addCredit(waitingCredit int64) {
+	const creditField = 125
+	credit := max(stream.unansweredCount.Load()-stream.source.CountWaiters(), 0) + waitingCredit
+	batch := stream.batches[len(stream.batches)-1]
+	length := len(batch.fields)
+	batch.fields = protowire.AppendVarint(protowire.AppendTag(batch.fields, creditField, protowire.VarintType), uint64(credit))
+	batch.byteCount += len(batch.fields) - length
+	stream.server.Budgets.Responses.ChargeBytes(&stream.account, len(batch.fields)-length)
 }

@@ -2,6 +2,7 @@ package data
 
 import (
 	"context"
+	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/security"
@@ -168,22 +169,17 @@ func (service *keyValueService) serveUnary(ctx context.Context, request *pb.Requ
 			}
 			done(response, response.Error)
 		}
-		start := func(refusal *pb.Response) {
-			request.ShortenCutoffTimeout(server.Loop.GetMonotonicTime() - trace.ArrivalTime)
-			switch {
-			case refusal != nil:
-				respond(refusal)
-			case request.Write.IsPurge():
-				server.servePurge(guard.GetConnection(ctx), trace, request, chargedBytes, func() bool { return ctx.Err() != nil }, respond)
-			default:
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			request.SetTimeout(time.Until(deadline))
+		}
+		request.ShortenCutoffTimeout(server.Loop.GetMonotonicTime() - trace.ArrivalTime)
+		server.admission.Serve(&guard.GetConnection(ctx).Source, request, chargedBytes, respond, func(request *pb.Request, respond func(*pb.Response)) {
+			if ctx.Err() != nil {
+				respond(newAbandonedResponse())
+			} else {
 				server.serveTraced(trace, request, respond)
 			}
-		}
-		if server.scheduler.tryStart(request, chargedBytes) {
-			start(nil)
-		} else {
-			server.scheduler.queueRequest(guard.GetConnection(ctx), request, chargedBytes, start)
-		}
+		})
 	})
 	if service.call.HasLargeResponse = err == nil && getRowBytes(response) >= guard.MinReferencedBytes; !service.call.HasLargeResponse {
 		return response, err

@@ -50,8 +50,8 @@ func TestRequestsOfAConnectionStartOnceAndInOrderOnAnyThread(t *testing.T) {
 	}
 }
 
-func TestQueuedGroupsOfOneConnectionDelayAnotherByOneTurn(t *testing.T) {
-	const backlogCount, otherTag = 3 * cycleWeight, 1 << 20
+func TestBacklogOfOneConnectionDelaysAnotherByOneTurn(t *testing.T) {
+	const windowCount, backlogCount, otherTag = 1024, 3072, 1 << 20
 	tags := make(chan uint64, backlogCount+1)
 	server, _ := startStreamServer(t, 1<<30, func(request *pb.Request, _ func(*pb.Response)) { tags <- request.Tag })
 	admitCalls := func(requests ...*pb.Request) (calls []*streamCall) {
@@ -68,12 +68,12 @@ func TestQueuedGroupsOfOneConnectionDelayAnotherByOneTurn(t *testing.T) {
 	calls := slices.Concat(admitCalls(newGetBatch(backlogCount).Requests...), admitCalls(&pb.Request{Tag: otherTag, Get: &pb.GetRequest{Key: []byte("key")}}))
 	require.NoError(t, server.Loop.Call(func() {
 		server.startCalls(calls, 0)
-		assert.EqualValues(t, (backlogCount-cycleWeight)/maxGroupWeight+1, server.scheduler.cycle.CountWaiters())
+		assert.Positive(t, server.admission.GetStats().Small.WaitingCount)
 	}))
 	var started []uint64
 	for range calls {
 		started = append(started, <-tags)
 	}
-	require.LessOrEqual(t, slices.Index(started, otherTag), cycleWeight+maxGroupWeight)
+	require.LessOrEqual(t, slices.Index(started, otherTag), windowCount+16)
 	require.True(t, slices.IsSorted(slices.DeleteFunc(started, func(tag uint64) bool { return tag == otherTag })))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/admission"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/limiter"
 	"github.com/wilvane/tidemark/internal/server/backend"
@@ -21,7 +22,7 @@ type Server struct {
 	// waitingScanBudget is the part of the request budget for scans that wait for credit. retainedInputBudget
 	// holds the large messages of streams whose credit ended within them.
 	waitingScanBudget, retainedInputBudget limiter.Limiter
-	scheduler                              scheduler
+	admission                              *admission.Controller
 	unflushed                              connectionQueue
 	stages                                 loopStages
 }
@@ -37,11 +38,10 @@ func NewServer(shared *backend.Backend) *Server {
 // RegisterService registers KeyValue before the loop runs. serve runs each admitted request, on the loop.
 func (server *Server) RegisterService(serve func(*pb.Request, func(*pb.Response)), recorder *stagetrace.Recorder) {
 	server.serve, server.recorder = serve, recorder
-	server.scheduler.initialize(server.Budgets.Requests.Limit, server.Loop)
+	server.admission = server.Node.Admission
 	server.Loop.SetClientEventsEnd(server.receiveRequests)
 	server.stages.shouldDelegate, server.stages.encodeResponsesFunc = server.shouldDelegateReceiving, server.stages.encodeResponses
 	server.Loop.SetFlush(func(maxDelay time.Duration) {
-		server.scheduler.finishCycle()
 		server.unflushed.flushAfterCycle(maxDelay, server.Loop.ShouldDelegate())
 	})
 	pb.RegisterKeyValueServer(server.GRPCServer.NewRegistrar(keyValueMethods), &keyValueService{server: server})
@@ -59,6 +59,8 @@ func (server *Server) recordRequest(trace *stagetrace.Trace, operation metrics.O
 
 // WrapExecutor makes read tasks send their responses, and keeps tasks from yielding to a backlog. Loop must be set.
 func (server *Server) WrapExecutor(executor env.Executor) env.Executor {
-	server.unflushed.executor = flushingExecutor{backlogAwareExecutor{executor, &server.Budgets.Requests}, &server.unflushed, server.Loop}
+	server.unflushed.executor = flushingExecutor{
+		backlogAwareExecutor{executor, &server.Budgets.Requests}, &server.unflushed, server.Loop, env.GetCoreCount(executor),
+	}
 	return server.unflushed.executor
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/admission"
 	"github.com/wilvane/tidemark/internal/server/guard"
 	"github.com/wilvane/tidemark/internal/server/metrics"
 	"github.com/wilvane/tidemark/internal/stagetrace"
@@ -22,8 +23,6 @@ type streamTransport interface {
 	requestSend(isFlushCertain bool)
 	// resumeReceiving runs on the loop when the stream may have credit again.
 	resumeReceiving()
-	// isCancelled reports whether the caller is known to have gone, even if the stream is not closed yet.
-	isCancelled() bool
 }
 
 // clientStream admits the requests of one stream of batches, and queues their responses. Whatever produces
@@ -33,6 +32,7 @@ type clientStream struct {
 	transport streamTransport
 	caller    guard.Caller
 
+	source      admission.Source
 	account     guard.ResponseAccount
 	needsCredit atomic.Bool
 	scans       scanQueue
@@ -57,6 +57,7 @@ type streamCall struct {
 	tag          uint64
 	trace        stagetrace.Trace
 	chargedBytes int64
+	ticket       admission.Ticket
 	// scanLease is zero unless the call is a long scan.
 	scanLease lease
 	operation metrics.Operation
@@ -66,7 +67,7 @@ type streamCall struct {
 
 func (stream *clientStream) initialize(server *Server, caller guard.Caller, transport streamTransport) {
 	stream.server, stream.caller, stream.transport = server, caller, transport
-	stream.batches = stream.inlineBatches[:0]
+	stream.batches, stream.source.ID = stream.inlineBatches[:0], guard.NewConnectionID()
 	stream.scans.initialize(server.Loop, stream.getScanLimit)
 	stream.scans.pageBytes.Store(initialPageBytes)
 }
@@ -139,30 +140,11 @@ func (stream *clientStream) admitMessage(message []byte, startTime, deadline tim
 	return call, nil
 }
 
-func (call *streamCall) dispatchRequest() {
-	if isLongScan(call.request) {
-		call.stream.queueScan(call)
-	} else {
-		call.serveRequest()
-	}
-}
-
-func (call *streamCall) serveRequest() {
-	request := call.request
-	call.request = nil
-	if stream := call.stream; request.Write.IsPurge() {
-		stream.server.servePurge(stream, &call.trace, request, call.chargedBytes, stream.isClosed.Load, call.queueResponse)
-	} else if request.Write != nil && call.isDirect {
-		stream.server.serveTraced(&call.trace, request, stream.server.newWriteResponder(call))
-	} else {
-		stream.server.serveTraced(&call.trace, request, call.queueResponse)
-	}
-}
-
 // queueResponse may run on any goroutine, and never blocks.
 func (call *streamCall) queueResponse(response *pb.Response) {
 	stream, server, rowBytes := call.stream, call.stream.server, getRowBytes(response)
 	server.Budgets.ReleaseRequest(call.chargedBytes)
+	server.admission.FinishRequest(call.ticket)
 	if call.scanLease != 0 {
 		defer stream.finishScan(call.scanLease, rowBytes) // The page is charged by then.
 	}
@@ -181,6 +163,9 @@ func (call *streamCall) queueResponse(response *pb.Response) {
 	}
 	isLocalRead := call.isDirect && (response.Scan != nil || response.Get != nil)
 	server.Budgets.Responses.ChargeBytes(&stream.account, stream.batches[len(stream.batches)-1].addResponse(call.tag, response, call.isDirect))
+	if credit := server.admission.GetCredit(); credit > 0 {
+		stream.addCredit(credit)
+	}
 	if isLocalRead && !server.unflushed.hasReads.Load() {
 		server.unflushed.hasReads.Store(true)
 	}

@@ -14,8 +14,7 @@ import (
 const (
 	// maxCreditBytes is the size of the unsent responses at which a stream takes no further request.
 	maxCreditBytes = 8 << 20
-	// A scan for more than maxShortScanRows starts only if its expected page fits in the credit.
-	maxShortScanRows = 200
+	// A long scan starts only if its expected page fits in the credit.
 	initialPageBytes = 256 << 10
 )
 
@@ -25,12 +24,6 @@ type scanQueue struct {
 	leaseQueue
 	// pageBytes follows the largest recent page.
 	pageBytes atomic.Int64
-}
-
-func isLongScan(request *pb.Request) bool {
-	return request.Scan != nil && (request.Scan.Limit == 0 || request.Scan.Limit > maxShortScanRows) ||
-		len(request.MultiGet.GetKeys()) > maxShortScanRows ||
-		len(request.MultiScan.GetSpans())*int(request.MultiScan.GetLimit()) > maxShortScanRows
 }
 
 // getCreditBytes is safe for concurrent use.
@@ -103,13 +96,14 @@ func (stream *clientStream) queueScan(call *streamCall) {
 	case call.scanLease != 0:
 		call.startScan()
 	case budget.TryAcquire(call.chargedBytes):
-		queuedBytes, user := &stream.server.scheduler.queuedBytes, newSchedulerUser(stream, call.request)
-		queuedBytes.ChargeShare(user, call.chargedBytes)
-		stream.scans.waitForLease(nil, func(acquired lease) {
-			queuedBytes.ReleaseShare(user, call.chargedBytes)
+		queueTime := stream.server.GetUptime()
+		stream.scans.waitForLease(func(acquired lease) {
 			budget.Release(call.chargedBytes)
-			call.scanLease = acquired
-			call.startScan()
+			if call.scanLease = acquired; call.request.ShortenTimeouts(stream.server.GetUptime() - queueTime) {
+				call.startScan()
+			} else {
+				call.queueResponse(stream.server.admission.GetExpiryRefusal())
+			}
 		})
 	default:
 		call.queueResponse(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
@@ -121,7 +115,7 @@ func (call *streamCall) startScan() {
 	if call.stream.isClosed.Load() {
 		call.queueResponse(&pb.Response{})
 	} else {
-		call.serveRequest()
+		call.startOrEnqueue()
 	}
 }
 

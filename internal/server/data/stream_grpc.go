@@ -53,9 +53,6 @@ func (stream *grpcStream) resumeReceiving() {
 	stream.canReceive.Signal()
 }
 
-// isCancelled asks the context, because nothing reads a stream that is half-closed or has no credit.
-func (stream *grpcStream) isCancelled() bool { return stream.messages.Context().Err() != nil }
-
 func (stream *grpcStream) receiveRequests() error {
 	for stream.waitForCredit() {
 		var batch guard.EncodedMessage

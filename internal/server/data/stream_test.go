@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/admission"
 	"github.com/wilvane/tidemark/internal/env/osenv"
 	"github.com/wilvane/tidemark/internal/limiter"
 	"github.com/wilvane/tidemark/internal/node"
@@ -37,11 +38,10 @@ func startGRPCServer(t testing.TB, budgetBytes int64, serve serveFunc, options .
 	loop, err := osenv.NewLoop()
 	require.NoError(t, err)
 	server := NewServer(backend.New(budgetBytes))
-	server.Loop, server.Node = loop, &node.Node{}
+	server.Loop, server.Node = loop, &node.Node{Admission: admission.New(admission.Options{Loop: loop, MaxQueuedBytes: budgetBytes / 2})}
 	server.GetIdentity = func() recipient.Identity { return recipient.Identity{ClusterID: 1, NodeID: 1} }
 	server.CreateGRPCServer()
 	server.RegisterService(serve, stagetrace.NewRecorder(server.Loop))
-	server.scheduler.cycle.Delay = nil // Its refusals depend on the speed of the machine. runModel tests them in virtual time.
 	// Each test covers both threadings of the framed connections, and the changes between them.
 	executor, err := osenv.NewExecutor()
 	if err != nil {

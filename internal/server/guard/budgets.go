@@ -7,23 +7,18 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/admission"
 	"github.com/wilvane/tidemark/internal/limiter"
 )
 
 const (
-	// RequestOverheadBytes is the least that a request is charged beside its size, so that one byte
-	// limit also bounds the number of requests.
-	RequestOverheadBytes = 1024
+	// RequestOverheadBytes is the least that a call is charged.
+	RequestOverheadBytes = admission.RequestOverheadBytes
 	// MaxSmallRequestBytes is the charge above which a request has a budget apart from the others, which it would fill.
-	MaxSmallRequestBytes = 2 << 20
+	MaxSmallRequestBytes = admission.MaxCountedBytes
 	// MaxBudgetWait bounds a large request's wait for its budget. It waits because a refusal makes its client send it again.
 	MaxBudgetWait = time.Second
 )
-
-// GetRequestBytes returns the memory of a decoded request.
-func GetRequestBytes(encodedBytes, operationCount int) int64 {
-	return int64(encodedBytes + max(RequestOverheadBytes, operationCount*DecodedOperationBytes))
-}
 
 // Budgets bounds the memory of a node's client traffic. It is safe for concurrent use.
 type Budgets struct {

@@ -2,6 +2,7 @@ package guard
 
 import (
 	"sync"
+	"sync/atomic"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/security"
@@ -15,6 +16,11 @@ const (
 	// connectionBudgetFactor is the limit of Budgets.Connections as a multiple of that of Budgets.Requests.
 	connectionBudgetFactor, minConnectionBudgetBytes = 4, 4 << 20
 )
+
+var connectionCount atomic.Uint64
+
+// NewConnectionID returns an admission.Source.ID that no other connection, and no peer, has.
+func NewConnectionID() uint64 { return 1<<32 + connectionCount.Add(1) }
 
 // AdmitConnection charges a connection until release, which may be called repeatedly. It admits every reserved user.
 func (budgets *Budgets) AdmitConnection(caller Caller, byteCount int64) (release func(), refusal *pb.Error) {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/admission"
 	"github.com/wilvane/tidemark/internal/limiter"
 )
 
@@ -55,6 +56,8 @@ func (inbound *InboundBudget) getUnmeteredBytes() int {
 // MeteredConnection estimates the bytes that gRPC has read and not yet decoded.
 type MeteredConnection struct {
 	net.Conn
+	// Source is that of the connection's unary calls.
+	Source   admission.Source
 	user     string
 	inbound  *InboundBudget
 	outbound outboundMeter
@@ -86,6 +89,7 @@ type meteredAddress struct {
 
 func newMeteredConnection(connection net.Conn, inbound *InboundBudget, responses *ResponseBudget) *MeteredConnection {
 	metered := &MeteredConnection{Conn: connection, inbound: inbound, overflow: make(chan struct{})}
+	metered.Source.ID = NewConnectionID()
 	metered.writeReceives.Limit, metered.unaryReceives.Limit, metered.streamReceives.Limit = maxReceiveCount, maxReceiveCount, maxReceiveCount
 	metered.urgentReceives.Limit = 1
 	metered.lifetime, metered.cancel = context.WithCancel(context.Background())

@@ -6,12 +6,13 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/admission"
 )
 
 // Decoding turns an operation of 2 bytes into about DecodedOperationBytes, so the operations of a
 // message above MaxUncountedBytes are counted first.
 const (
-	DecodedOperationBytes = 128
+	DecodedOperationBytes = admission.DecodedOperationBytes
 	MaxUncountedBytes     = 16 << 10
 	MaxOperationCount     = pb.MaxBatchBytes / pb.OperationOverheadBytes
 )
@@ -27,7 +28,7 @@ func EstimateDecodedBytes(prototype proto.Message, encoded []byte) (int64, *pb.E
 		return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "request has %d operations, which count as %d bytes, above the limit of %d",
 			count, count*pb.OperationOverheadBytes, pb.MaxBatchBytes)
 	}
-	return GetRequestBytes(len(encoded), count), nil
+	return admission.GetRequestBytes(len(encoded), count), nil
 }
 
 // countOperations counts the elements of the repeated fields at any depth.

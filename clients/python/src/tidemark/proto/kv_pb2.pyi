@@ -405,7 +405,7 @@ class GetTimestampResponse(_message.Message):
     def __init__(self, timestamp: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("tag", "direct", "write", "get", "scan", "get_timestamp", "get_route", "multi_get", "get_usage", "multi_scan", "principal")
+    __slots__ = ("tag", "direct", "write", "get", "scan", "get_timestamp", "get_route", "multi_get", "get_usage", "multi_scan", "principal", "timeout_milliseconds")
     TAG_FIELD_NUMBER: _ClassVar[int]
     DIRECT_FIELD_NUMBER: _ClassVar[int]
     WRITE_FIELD_NUMBER: _ClassVar[int]
@@ -417,6 +417,7 @@ class Request(_message.Message):
     GET_USAGE_FIELD_NUMBER: _ClassVar[int]
     MULTI_SCAN_FIELD_NUMBER: _ClassVar[int]
     PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MILLISECONDS_FIELD_NUMBER: _ClassVar[int]
     tag: int
     direct: bool
     write: WriteRequest
@@ -428,7 +429,8 @@ class Request(_message.Message):
     get_usage: GetUsageRequest
     multi_scan: MultiScanRequest
     principal: str
-    def __init__(self, tag: _Optional[int] = ..., direct: bool = ..., write: _Optional[_Union[WriteRequest, _Mapping]] = ..., get: _Optional[_Union[GetRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., get_timestamp: _Optional[_Union[GetTimestampRequest, _Mapping]] = ..., get_route: _Optional[_Union[GetRouteRequest, _Mapping]] = ..., multi_get: _Optional[_Union[MultiGetRequest, _Mapping]] = ..., get_usage: _Optional[_Union[GetUsageRequest, _Mapping]] = ..., multi_scan: _Optional[_Union[MultiScanRequest, _Mapping]] = ..., principal: _Optional[str] = ...) -> None: ...
+    timeout_milliseconds: int
+    def __init__(self, tag: _Optional[int] = ..., direct: bool = ..., write: _Optional[_Union[WriteRequest, _Mapping]] = ..., get: _Optional[_Union[GetRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., get_timestamp: _Optional[_Union[GetTimestampRequest, _Mapping]] = ..., get_route: _Optional[_Union[GetRouteRequest, _Mapping]] = ..., multi_get: _Optional[_Union[MultiGetRequest, _Mapping]] = ..., get_usage: _Optional[_Union[GetUsageRequest, _Mapping]] = ..., multi_scan: _Optional[_Union[MultiScanRequest, _Mapping]] = ..., principal: _Optional[str] = ..., timeout_milliseconds: _Optional[int] = ...) -> None: ...
 
 class Response(_message.Message):
     __slots__ = ("tag", "error", "write", "get", "scan", "get_timestamp", "get_route", "get_usage")
@@ -471,12 +473,14 @@ class RequestBatch(_message.Message):
     def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ...) -> None: ...
 
 class ResponseBatch(_message.Message):
-    __slots__ = ("responses", "batch_interval_microseconds")
+    __slots__ = ("responses", "batch_interval_microseconds", "credit")
     RESPONSES_FIELD_NUMBER: _ClassVar[int]
     BATCH_INTERVAL_MICROSECONDS_FIELD_NUMBER: _ClassVar[int]
+    CREDIT_FIELD_NUMBER: _ClassVar[int]
     responses: _containers.RepeatedCompositeFieldContainer[Response]
     batch_interval_microseconds: int
-    def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., batch_interval_microseconds: _Optional[int] = ...) -> None: ...
+    credit: int
+    def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., batch_interval_microseconds: _Optional[int] = ..., credit: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("code", "message", "routes", "timestamp", "has_backlog", "is_rate_limited", "precondition_index", "add_position")

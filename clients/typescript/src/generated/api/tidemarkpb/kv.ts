@@ -423,6 +423,7 @@ export interface Request {
   getUsage: GetUsageRequest | undefined;
   multiScan: MultiScanRequest | undefined;
   principal: string;
+  timeoutMilliseconds: number;
 }
 
 export interface Response {
@@ -452,6 +453,7 @@ export interface RequestBatch {
 export interface ResponseBatch {
   responses: Response[];
   batchIntervalMicroseconds: number;
+  credit: number;
 }
 
 export interface Error {
@@ -3394,6 +3396,7 @@ function createBaseRequest(): Request {
     getUsage: undefined,
     multiScan: undefined,
     principal: "",
+    timeoutMilliseconds: 0,
   };
 }
 
@@ -3434,6 +3437,9 @@ export const Request: MessageFns<Request> = {
     }
     if (message.principal !== "") {
       writer.uint32(122).string(message.principal);
+    }
+    if (message.timeoutMilliseconds !== 0) {
+      writer.uint32(1000).uint32(message.timeoutMilliseconds);
     }
     return writer;
   },
@@ -3539,6 +3545,14 @@ export const Request: MessageFns<Request> = {
             message.principal = reader.string();
             continue;
           }
+          case 125: {
+            if (tag !== 1000) {
+              break;
+            }
+
+            message.timeoutMilliseconds = reader.uint32();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -3581,6 +3595,7 @@ export const Request: MessageFns<Request> = {
       ? MultiScanRequest.fromPartial(object.multiScan)
       : undefined;
     message.principal = object.principal ?? "";
+    message.timeoutMilliseconds = object.timeoutMilliseconds ?? 0;
     return message;
   },
 };
@@ -3922,7 +3937,7 @@ export const RequestBatch: MessageFns<RequestBatch> = {
 };
 
 function createBaseResponseBatch(): ResponseBatch {
-  return { responses: [], batchIntervalMicroseconds: 0 };
+  return { responses: [], batchIntervalMicroseconds: 0, credit: 0 };
 }
 
 export const ResponseBatch: MessageFns<ResponseBatch> = {
@@ -3932,6 +3947,9 @@ export const ResponseBatch: MessageFns<ResponseBatch> = {
     }
     if (message.batchIntervalMicroseconds !== 0) {
       writer.uint32(16).uint32(message.batchIntervalMicroseconds);
+    }
+    if (message.credit !== 0) {
+      writer.uint32(1000).uint32(message.credit);
     }
     return writer;
   },
@@ -3965,6 +3983,14 @@ export const ResponseBatch: MessageFns<ResponseBatch> = {
             message.batchIntervalMicroseconds = reader.uint32();
             continue;
           }
+          case 125: {
+            if (tag !== 1000) {
+              break;
+            }
+
+            message.credit = reader.uint32();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -3984,6 +4010,7 @@ export const ResponseBatch: MessageFns<ResponseBatch> = {
     const message = createBaseResponseBatch();
     message.responses = object.responses?.map((e) => Response.fromPartial(e)) || [];
     message.batchIntervalMicroseconds = object.batchIntervalMicroseconds ?? 0;
+    message.credit = object.credit ?? 0;
     return message;
   },
 };

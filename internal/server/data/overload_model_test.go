@@ -19,11 +19,12 @@ import (
 	"github.com/wilvane/tidemark/client"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/admission"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/server/guard"
 )
 
-// modelNode runs the real scheduler for real clients, in virtual time. Its loop takes receiveTime for each request that
+// modelNode runs the real admission for real clients, in virtual time. Its loop takes receiveTime for each request that
 // arrives and serveTime for each that starts, and answers at the end of the cycle.
 type modelNode struct {
 	pb.UnimplementedKeyValueServer
@@ -38,9 +39,16 @@ type modelNode struct {
 	posted []func()
 
 	// These belong to the loop.
-	scheduler scheduler
-	cycleTime time.Duration
-	responses map[pb.KeyValue_StreamServer][]*pb.Response
+	controller                          *admission.Controller
+	cycleStartTime, cycleTime, busyTime time.Duration
+	// answers are those of the requests that the cycle has started.
+	answers   []func()
+	responses map[*modelStream][]*pb.Response
+}
+
+type modelStream struct {
+	pb.KeyValue_StreamServer
+	source admission.Source
 }
 
 // runModel gives test a node that serves peakRate requests per second.
@@ -52,9 +60,9 @@ func runModel(t *testing.T, peakRate int, test func(*testing.T, *modelNode)) {
 		requestTime := time.Second / time.Duration(peakRate)
 		node := &modelNode{
 			listener: bufconn.Listen(16 << 10), receiveTime: requestTime / 10, serveTime: requestTime * 9 / 10,
-			startTime: time.Now(), wake: make(chan struct{}, 1), responses: map[pb.KeyValue_StreamServer][]*pb.Response{},
+			startTime: time.Now(), wake: make(chan struct{}, 1), responses: map[*modelStream][]*pb.Response{},
 		}
-		node.scheduler.initialize(64<<20, node)
+		node.controller = admission.New(admission.Options{Loop: node, MaxQueuedBytes: 32 << 20, GetBusyTime: func() time.Duration { return node.busyTime }})
 		server := grpc.NewServer(grpc.StaticStreamWindowSize(16<<20), grpc.StaticConnWindowSize(16<<20), grpc.ForceServerCodecV2(guard.Codec{}))
 		pb.RegisterKeyValueServer(server, node)
 		var goroutines sync.WaitGroup
@@ -67,6 +75,8 @@ func runModel(t *testing.T, peakRate int, test func(*testing.T, *modelNode)) {
 }
 
 func (node *modelNode) GetMonotonicTime() time.Duration { return time.Since(node.startTime) }
+
+func (node *modelNode) GetCycleTime() time.Duration { return node.cycleStartTime }
 
 // modelTimer belongs to the loop.
 type modelTimer struct {
@@ -111,16 +121,19 @@ func (node *modelNode) runLoop(ctx context.Context) {
 		callbacks := node.posted
 		node.posted = nil
 		node.mutex.Unlock()
+		node.cycleStartTime = node.GetMonotonicTime()
 		for _, callback := range callbacks {
 			callback()
 		}
 		time.Sleep(max(node.cycleTime, 2*time.Millisecond)) // That is the tick of a paced loop.
+		for _, answer := range node.answers {
+			answer()
+		}
 		for stream, responses := range node.responses {
-			_ = stream.Send(&pb.ResponseBatch{Responses: responses})
+			_ = stream.Send(&pb.ResponseBatch{Responses: responses, Credit: uint32(node.controller.GetCredit())})
 		}
 		clear(node.responses)
-		node.cycleTime = 0
-		node.scheduler.finishCycle()
+		node.answers, node.cycleTime, node.busyTime = nil, 0, node.busyTime+node.cycleTime
 	}
 }
 
@@ -135,7 +148,8 @@ func (*modelNode) GetRoutes(context.Context, *pb.GetRoutesRequest) (*pb.GetRoute
 	}, nil
 }
 
-func (node *modelNode) Stream(stream pb.KeyValue_StreamServer) error {
+func (node *modelNode) Stream(messages pb.KeyValue_StreamServer) error {
+	stream := &modelStream{KeyValue_StreamServer: messages, source: admission.Source{ID: guard.NewConnectionID()}}
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
@@ -149,30 +163,19 @@ func (node *modelNode) Stream(stream pb.KeyValue_StreamServer) error {
 	}
 }
 
-func (node *modelNode) receiveRequest(stream pb.KeyValue_StreamServer, request *pb.Request) {
+func (node *modelNode) receiveRequest(stream *modelStream, request *pb.Request) {
 	node.cycleTime += node.receiveTime
-	respond := func(refusal *pb.Response) {
-		response := &pb.Response{Tag: request.Tag, Error: refusal.GetError()}
-		if refusal == nil {
-			node.serveRequest(request, response)
+	respond := func(response *pb.Response) {
+		if response.Error != nil {
+			response = &pb.Response{Error: response.Error}
 		}
-		node.responses[stream] = append(node.responses[stream], response)
+		response.Tag, node.responses[stream] = request.Tag, append(node.responses[stream], response)
 	}
-	start := func(refusal *pb.Response) {
-		if refusal != nil || !request.Write.IsPurge() {
-			respond(refusal)
-			return
-		}
-		node.scheduler.queuePurge(stream, request, guard.RequestOverheadBytes, func(acquired lease, refusal *pb.Response) {
-			respond(refusal)
-			node.Post(func() { node.scheduler.purges.releaseLease(acquired) })
-		})
-	}
-	if chargedBytes := guard.GetRequestBytes(request.SizeVT(), 1); node.scheduler.tryStart(request, chargedBytes) {
-		start(nil)
-	} else {
-		node.scheduler.queueRequest(stream, request, chargedBytes, start)
-	}
+	node.controller.Serve(&stream.source, request, admission.GetRequestBytes(request.SizeVT(), 1), respond, func(request *pb.Request, respond func(*pb.Response)) {
+		response := &pb.Response{}
+		node.serveRequest(request, response)
+		node.answers = append(node.answers, func() { respond(response) })
+	})
 }
 
 func (node *modelNode) serveRequest(request *pb.Request, response *pb.Response) {

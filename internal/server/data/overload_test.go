@@ -62,7 +62,7 @@ func TestOverloadOfOneClientFailsNoCallOfAnother(t *testing.T) {
 		overload := <-heavy
 		overload.calls.Wait()
 		require.Positive(t, overload.refusedCount)
-		require.Less(t, light.waitForP99(), 4*cycleWeight*time.Second/modelPeakRate)
+		require.Less(t, light.waitForP99(), 200*time.Millisecond)
 		require.Zero(t, light.refusedCount)
 	})
 }
@@ -119,7 +119,7 @@ func TestBulkPurgesFailNoCallAndDelayNoOther(t *testing.T) {
 
 func TestSustainedPurgesAreNotLimitedBelowTheNodesCapacity(t *testing.T) {
 	runModel(t, 40_000, func(t *testing.T, node *modelNode) {
-		const purgesPerMillisecond = sharedPurgeCount/4 + 1 // A lease lasts two cycles of 2 ms in the model.
+		const purgesPerMillisecond = 13 // The 24 purges beside other traffic take a cycle of 2 ms in the model.
 		clients, batch := node.dialClients(t, 1), &client.Batch{}
 		batch.DeleteRange(client.NewPrefixSpan([]byte("tenant/")))
 		batch.SetRetention(time.Hour)
