@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"internal/store", "internal/placement"},
 	{"internal/replica"},
 	{"internal/recovery"},
-	{"internal/shard", "internal/rpc", "internal/routing", "internal/security"},
+	{"internal/shard", "internal/rpc", "internal/routing", "internal/session", "internal/security"},
 	{"internal/lsm", "internal/raftlog", "internal/liveness", "internal/env/simenv"},
 	{"internal/manifest", "internal/visibility", "internal/transport"},
 	{"internal/table", "internal/framed", "internal/rowblock"},

@@ -34,6 +34,9 @@ type call struct {
 	preferred *connection
 	// probe is set if the call is a probe, which has one attempt and does not count as pending.
 	probe *routing.Probe
+	// sessionRead is set for both calls of a session read, and isHedge for the second.
+	sessionRead *sessionRead
+	isHedge     bool
 	// payload is the encoded Request, without the fields that appendAttempt adds.
 	payload []byte
 	// moveCount is the number of attempts that were withdrawn for a better path.
@@ -161,6 +164,11 @@ func (call *call) selectConnection() (selected *connection, isDirect bool) {
 		return nil, false
 	}
 	segment := call.findSegment()
+	if call.sessionRead != nil {
+		if selected = call.selectSessionReplica(segment); selected != nil || call.isHedge {
+			return selected, true
+		}
+	}
 	node, isDirect := call.retry.SelectTarget(segment, call)
 	if leader := identity.NodeID(segment.Route.GetLeaderNodeId()); node != leader && call.IsBypassed(leader) {
 		client.connections[leader].bypassedSegment.Store(new(segment))
@@ -224,6 +232,7 @@ func (call *call) handleResponse(response *pb.Response) {
 		}
 		if failure.Code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
 			call.binding.received.observeTimestamp(failure.Timestamp)
+			call.observeResponse(response)
 		}
 		call.mayHoldName = call.mayHoldName || call.isNamed && slices.Contains(claimingCodes, failure.Code)
 		call.handleFailure(&pb.Error{
@@ -238,6 +247,7 @@ func (call *call) handleResponse(response *pb.Response) {
 	}
 	timestamp := max(response.Write.GetCommitTimestamp(), response.Get.GetReadTimestamp(), response.Scan.GetReadTimestamp())
 	call.binding.received.observeTimestamp(timestamp)
+	call.observeResponse(response)
 	call.finish(response, nil)
 }
 
@@ -301,6 +311,9 @@ func (call *call) getRemainingTime() time.Duration {
 func (call *call) getEndCause(now time.Duration) error {
 	if cause := cmp.Or(call.ctx.Err(), call.binding.getEndCause()); cause != nil {
 		return cause
+	}
+	if call.isSuperseded() {
+		return errHedgeEnded
 	}
 	if now-call.startTime >= call.client.options.Timeout {
 		if _, hasDeadline := call.ctx.Deadline(); !hasDeadline {

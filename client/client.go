@@ -55,6 +55,8 @@ type Options struct {
 	// MaxPendingCalls and MaxPendingBytes limit the unanswered calls and their encoded size.
 	// A call above either limit fails at once with ErrOverloaded.
 	MaxPendingCalls, MaxPendingBytes int
+	// Zone is the --zone of the nearest nodes, whose replicas session reads prefer. Without it, they prefer the leaders.
+	Zone string
 	// UsesGRPCStream sends reads and writes over gRPC, for a path through an HTTP proxy. It is off
 	// because a direct connection to each node costs less CPU and latency (journal/client-stream.md).
 	UsesGRPCStream bool
@@ -86,6 +88,9 @@ type Client struct {
 	overload, rateLimitOverload overloadDetector
 	cutoffs                     cutoffBatcher
 	lookups                     routeLookups
+	// hasSessions spares a client without any a search of each context.
+	hasSessions atomic.Bool
+	hedges      hedgePolicy
 
 	// binding is that of new calls. It changes under routeMutex.
 	binding atomic.Pointer[binding]
@@ -102,6 +107,8 @@ type Client struct {
 	routeMutex  sync.RWMutex
 	routes      *routing.Cache
 	connections map[identity.NodeID]*connection
+	// isInZone is empty without Options.Zone.
+	isInZone map[identity.NodeID]bool
 }
 
 // Dial returns a client once one of options.Endpoints has answered with the cluster's nodes. It refuses
@@ -132,6 +139,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		origin:              time.Now(),
 		mismatchedAddresses: make(chan string, maxQueuedMismatchCount),
 		routes:              routing.NewCache(),
+		isInZone:            map[identity.NodeID]bool{},
 		connections:         map[identity.NodeID]*connection{},
 	}
 	client.lifetime, client.cancel = context.WithCancel(context.Background())

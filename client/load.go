@@ -11,6 +11,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/session"
 )
 
 const (
@@ -228,6 +229,11 @@ func (client *Client) sendFencedChunk(ctx context.Context, leader identity.NodeI
 			return nil, err
 		}
 		received.observeTimestamp(response.Timestamp)
+		client.findSession(ctx).updateToken(func(token *session.Token) {
+			for _, row := range request.Rows {
+				token.RaiseSpan(keyspan.FromKey(row.Key), response.Timestamp)
+			}
+		})
 		combined.Timestamp, request = max(combined.Timestamp, response.Timestamp), request.CopyWithRows(nil)
 		results := response.Results
 		for index, previous := range combined.Results {

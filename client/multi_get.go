@@ -52,13 +52,18 @@ func (client *Client) MultiGet(ctx context.Context, keys [][]byte, options Multi
 
 // fetchResponse runs a read, routed by span, and returns a copy of its response.
 func (client *Client) fetchResponse(ctx context.Context, request *pb.Request, span keyspan.Span) (*pb.Response, error) {
+	return client.fetchReadResponse(ctx, request, span, false)
+}
+
+// fetchReadResponse is fetchResponse for a read that may use the session of ctx.
+func (client *Client) fetchReadResponse(ctx context.Context, request *pb.Request, span keyspan.Span, usesSession bool) (*pb.Response, error) {
 	return waitForResult(ctx, client, func(done func(*pb.Response, error)) {
-		call, err := client.newCall(ctx, request, span)
+		call, err := client.newReadCall(ctx, request, span, usesSession)
 		if err != nil {
 			done(nil, err)
 			return
 		}
 		call.done = func(response *pb.Response, err error) { done(proto.CloneOf(response), err) }
-		call.dispatch()
+		call.startRead()
 	})
 }

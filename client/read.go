@@ -20,6 +20,8 @@ type ReadOptions struct {
 	Timestamp Timestamp
 	// ReplicaNodeID names the node whose replica serves the read. Zero lets the client choose.
 	ReplicaNodeID uint32
+	// UsesSession makes it a read of the context's Session. It excludes the other fields.
+	UsesSession bool
 }
 
 // GetResult is the state of one key.
@@ -45,6 +47,9 @@ type ScanOptions struct {
 	// Strict makes a latest scan of several shards return the rows of one instant during the call. It costs another round trip,
 	// and fails at the timeout if the span keeps changing. It has no effect with a Timestamp.
 	Strict bool
+	// UsesSession makes it a read of the context's Session. It excludes Timestamp, ReplicaNodeID and Strict, so a page
+	// that continues at an earlier one's timestamp omits it.
+	UsesSession bool
 	// BorrowsRows makes ScanPageAsync pass rows that are valid only until its callback returns,
 	// which saves a copy and the garbage of each page. The blocking forms ignore it.
 	BorrowsRows bool
@@ -71,7 +76,7 @@ func (client *Client) Get(ctx context.Context, key []byte, options ReadOptions) 
 // GetAsync is Get with a callback.
 func (client *Client) GetAsync(ctx context.Context, key []byte, options ReadOptions, done func(GetResult, error)) {
 	get := pb.GetRequest{Key: key, ReadTimestamp: uint64(options.Timestamp), ReplicaNodeId: options.ReplicaNodeID}
-	call, err := client.newCall(ctx, &pb.Request{Get: &get}, keyspan.Span{Start: key})
+	call, err := client.newReadCall(ctx, &pb.Request{Get: &get}, keyspan.Span{Start: key}, options.UsesSession)
 	if err != nil {
 		done(GetResult{}, err)
 		return
@@ -84,7 +89,7 @@ func (client *Client) GetAsync(ctx context.Context, key []byte, options ReadOpti
 		}
 		done(result, err)
 	}
-	call.dispatch()
+	call.startRead()
 }
 
 // ScanPage reads the first rows of span. A page ends at options.Limit, at about 1 MiB, or at the end of span.
@@ -116,7 +121,7 @@ func (client *Client) continuePage(ctx context.Context, span Span, options ScanO
 
 		AcceptsCompression: true,
 	}
-	call, err := client.newCall(ctx, &pb.Request{Scan: &scan}, keyspan.Span{Start: span.Start, End: span.End})
+	call, err := client.newReadCall(ctx, &pb.Request{Scan: &scan}, keyspan.Span{Start: span.Start, End: span.End}, options.UsesSession)
 	if err != nil {
 		done(Page{}, err)
 		return
@@ -141,7 +146,7 @@ func (client *Client) continuePage(ctx context.Context, span Span, options ScanO
 		switch missingCount := cmp.Or(options.Limit, pb.DefaultPageRows) - int(received.RowCount); {
 		case received.RemainingSpan != nil && missingCount > 0 && len(received.EncodedRows) < pb.MaxPageBytes:
 			next := options
-			next.Timestamp, next.Limit = Timestamp(received.ReadTimestamp), missingCount
+			next.Timestamp, next.Limit, next.UsesSession = Timestamp(received.ReadTimestamp), missingCount, false
 			client.continuePage(client.attachBinding(ctx, call.binding), convertSpan(received.RemainingSpan), next,
 				bytes.Clone(received.EncodedRows), done)
 		case options.BorrowsRows:
@@ -155,7 +160,7 @@ func (client *Client) continuePage(ctx context.Context, span Span, options ScanO
 			done(decodePage(response.Scan, nil))
 		}
 	}
-	call.dispatch()
+	call.startRead()
 }
 
 // Scanner reads a span page by page, all at one timestamp. It is not safe for concurrent use.
@@ -192,7 +197,7 @@ func (scanner *Scanner) All() iter.Seq2[Row, error] {
 				yield(Row{}, err)
 				return
 			}
-			scanner.options.Timestamp, waitForPage = page.ReadTimestamp, nil
+			scanner.options.Timestamp, scanner.options.UsesSession, waitForPage = page.ReadTimestamp, false, nil
 			var unread *pb.Span
 			if page.HasMore {
 				unread = page.Remaining.toProto()
@@ -201,7 +206,7 @@ func (scanner *Scanner) All() iter.Seq2[Row, error] {
 			if remainingRowCount -= len(page.Rows); remaining != nil && remainingRowCount > 0 {
 				// Later pages are as large as the server allows, and lie in one shard, so that
 				// their rows do not pass through a second node.
-				options.Timestamp, options.Limit = page.ReadTimestamp, remainingRowCount
+				options.Timestamp, options.Limit, options.UsesSession = page.ReadTimestamp, remainingRowCount, false
 				span = remaining.GetKeySpan()
 				requested = scanner.client.findEdge(span, options.Reverse)
 				waitForPage = startPage(convertSpan(pb.NewSpan(requested)))

@@ -182,7 +182,10 @@ func (client *Client) installRoutes(response *pb.GetRoutesResponse, address stri
 	addresses := map[identity.NodeID]string{}
 	cursor := &routeCursor{encoded: slices.Clone(response.Cursor)} // The caller of GetRoutes owns response.
 	for _, node := range response.Nodes {
-		cursor.nodes = append(cursor.nodes, &pb.NodeAddress{NodeId: node.NodeId, Address: node.Address})
+		cursor.nodes = append(cursor.nodes, &pb.NodeAddress{NodeId: node.NodeId, Address: node.Address, Zone: node.Zone})
+		if client.options.Zone != "" {
+			client.isInZone[identity.NodeID(node.NodeId)] = node.Zone == client.options.Zone
+		}
 		addresses[identity.NodeID(node.NodeId)] = node.Address
 	}
 	if _, isShared := current.sharedAddresses.Load(address); !isShared {

@@ -17,6 +17,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/recipient"
 	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/session"
 )
 
 const (
@@ -116,6 +117,7 @@ func callService[Stub any, Request proto.Message, Response any](ctx context.Cont
 		cancelAttempt()
 		if err == nil || status.Code(err) == codes.NotFound {
 			client.getBinding(ctx).received.observeResponse(response)
+			client.findSession(ctx).updateToken(func(token *session.Token) { token.ObserveMessage(response) })
 			return response, nil
 		}
 		if client.getTime()-startTime >= timeout {

@@ -25,7 +25,7 @@ func (client *Client) CountRows(ctx context.Context, span Span, options ReadOpti
 	var rowCount atomic.Uint64
 	countPage := func(span *pb.Span, timestamp uint64, limit uint32) (*pb.ScanPage, error) {
 		scan := &pb.ScanRequest{Span: span, ReadTimestamp: timestamp, ReplicaNodeId: options.ReplicaNodeID, CountOnly: true, Limit: limit}
-		response, err := client.fetchResponse(ctx, &pb.Request{Scan: scan}, span.GetKeySpan())
+		response, err := client.fetchReadResponse(ctx, &pb.Request{Scan: scan}, span.GetKeySpan(), options.UsesSession)
 		rowCount.Add(uint64(response.GetScan().GetRowCount()))
 		return response.GetScan(), err
 	}
@@ -35,6 +35,7 @@ func (client *Client) CountRows(ctx context.Context, span Span, options ReadOpti
 		firstLimit = 1
 	}
 	first, err := countPage(span.toProto(), uint64(options.Timestamp), firstLimit)
+	options.UsesSession = false
 	group.SetLimit(max(1, len(client.listNodeConnections())))
 	for remaining := first.GetRemainingSpan(); remaining != nil; {
 		var part *pb.Span

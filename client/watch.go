@@ -17,6 +17,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/recipient"
+	"github.com/wilvane/tidemark/internal/session"
 )
 
 const (
@@ -103,7 +104,7 @@ func (client *Client) Watch(ctx context.Context, span Span, options WatchOptions
 			Span: span.toProto(), FromTimestamp: uint64(options.From), UntilTimestamp: uint64(options.Until),
 		}}
 		ctx := client.BindContext(ctx)
-		watch.received = &client.getBinding(ctx).received
+		watch.received, watch.session = &client.getBinding(ctx).received, client.findSession(ctx)
 		if failure := watch.readStreams(ctx, options.ClusterID); failure != nil {
 			yield(Event{}, failure)
 		}
@@ -120,6 +121,8 @@ type watch struct {
 	// timeout is the silence after which the next stream is cancelled.
 	timeout  time.Duration
 	received *receivedTimestamps
+	// session may be nil.
+	session *Session
 	// mismatchDeadline is set by a refusal of another cluster's node, and cleared by any answer of this cluster.
 	mismatchDeadline time.Duration
 }
@@ -237,6 +240,7 @@ func (watch *watch) yieldResponse(response *pb.WatchResponse) bool {
 	watch.received.observeTimestamp(response.ResolvedTimestamp)
 	for _, change := range response.Changes {
 		watch.received.observeTimestamp(change.Timestamp)
+		watch.session.updateToken(func(token *session.Token) { token.ObserveChange(change) })
 		if !watch.yield(convertChange(change), nil) {
 			return false
 		}
@@ -244,6 +248,9 @@ func (watch *watch) yieldResponse(response *pb.WatchResponse) bool {
 	resolved := response.ResolvedTimestamp
 	if resolved == 0 || watch.hasResolved && resolved == watch.request.FromTimestamp {
 		return true
+	}
+	if watch.hasResolved { // The first event only repeats the start.
+		watch.session.updateToken(func(token *session.Token) { token.RaiseSpan(watch.request.Span.GetKeySpan(), resolved) })
 	}
 	watch.hasResolved = true
 	watch.request = &pb.WatchRequest{Span: watch.request.Span, FromTimestamp: resolved, UntilTimestamp: watch.request.UntilTimestamp}

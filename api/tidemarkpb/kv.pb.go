@@ -1382,6 +1382,8 @@ type GetRequest struct {
 	ReadTimestamp uint64 `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	// If set, that node's replica serves the read.
 	ReplicaNodeId uint32 `protobuf:"varint,3,opt,name=replica_node_id,json=replicaNodeId,proto3" json:"replica_node_id,omitempty"`
+	// It excludes read_timestamp and replica_node_id.
+	Session       *SessionRead `protobuf:"bytes,115,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1437,6 +1439,123 @@ func (x *GetRequest) GetReplicaNodeId() uint32 {
 	return 0
 }
 
+func (x *GetRequest) GetSession() *SessionRead {
+	if x != nil {
+		return x.Session
+	}
+	return nil
+}
+
+// SessionRead lets any verified replica answer from its own state, which may lack recent writes. It needs the session-read permission.
+// A read of several shards, and any read below cluster version 7, is a latest read instead.
+type SessionRead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not zero, any other cluster answers PRECONDITION_FAILED. A restore and a recovery change the ID.
+	ClusterId uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The result includes the writes of its keys up to this timestamp: the highest that the session has received for any of them.
+	MinTimestamp  uint64 `protobuf:"fixed64,2,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionRead) Reset() {
+	*x = SessionRead{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionRead) ProtoMessage() {}
+
+func (x *SessionRead) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionRead.ProtoReflect.Descriptor instead.
+func (*SessionRead) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SessionRead) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *SessionRead) GetMinTimestamp() uint64 {
+	if x != nil {
+		return x.MinTimestamp
+	}
+	return 0
+}
+
+// SessionToken is what a session has received. Clients pass it to each other in URL-safe base64 without padding. No node reads it.
+type SessionToken struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// In key order. The first has an empty start.
+	Segments      []*SessionToken_Segment `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionToken) Reset() {
+	*x = SessionToken{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionToken) ProtoMessage() {}
+
+func (x *SessionToken) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionToken.ProtoReflect.Descriptor instead.
+func (*SessionToken) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SessionToken) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *SessionToken) GetSegments() []*SessionToken_Segment {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
 type GetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the key is absent.
@@ -1448,7 +1567,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1579,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1592,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetResponse) GetRow() *Row {
@@ -1507,7 +1626,7 @@ type MultiGetRequest struct {
 
 func (x *MultiGetRequest) Reset() {
 	*x = MultiGetRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1638,7 @@ func (x *MultiGetRequest) String() string {
 func (*MultiGetRequest) ProtoMessage() {}
 
 func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1651,7 @@ func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetRequest.ProtoReflect.Descriptor instead.
 func (*MultiGetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MultiGetRequest) GetKeys() [][]byte {
@@ -1574,7 +1693,7 @@ type MultiGetResponse struct {
 
 func (x *MultiGetResponse) Reset() {
 	*x = MultiGetResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1705,7 @@ func (x *MultiGetResponse) String() string {
 func (*MultiGetResponse) ProtoMessage() {}
 
 func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1718,7 @@ func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetResponse.ProtoReflect.Descriptor instead.
 func (*MultiGetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MultiGetResponse) GetRows() []*Row {
@@ -1634,7 +1753,7 @@ type MultiScanRequest struct {
 
 func (x *MultiScanRequest) Reset() {
 	*x = MultiScanRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1765,7 @@ func (x *MultiScanRequest) String() string {
 func (*MultiScanRequest) ProtoMessage() {}
 
 func (x *MultiScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1778,7 @@ func (x *MultiScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiScanRequest.ProtoReflect.Descriptor instead.
 func (*MultiScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MultiScanRequest) GetSpans() []*Span {
@@ -1716,7 +1835,7 @@ type MultiScanResponse struct {
 
 func (x *MultiScanResponse) Reset() {
 	*x = MultiScanResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1847,7 @@ func (x *MultiScanResponse) String() string {
 func (*MultiScanResponse) ProtoMessage() {}
 
 func (x *MultiScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1860,7 @@ func (x *MultiScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiScanResponse.ProtoReflect.Descriptor instead.
 func (*MultiScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MultiScanResponse) GetPages() []*ScanResponse {
@@ -1767,7 +1886,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1898,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1911,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetUsageRequest) GetSpan() *Span {
@@ -1813,7 +1932,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1944,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1957,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetUsageResponse) GetRowCount() uint64 {
@@ -1876,13 +1995,15 @@ type ScanRequest struct {
 	Strict bool `protobuf:"varint,10,opt,name=strict,proto3" json:"strict,omitempty"`
 	// Lets the answer to a direct Request have ScanPage.compressed_rows. Other calls ignore it.
 	AcceptsCompression bool `protobuf:"varint,40,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// It excludes read_timestamp, replica_node_id and strict, so later pages omit it.
+	Session       *SessionRead `protobuf:"bytes,115,opt,name=session,proto3" json:"session,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2015,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2028,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ScanRequest) GetSpan() *Span {
@@ -1980,6 +2101,13 @@ func (x *ScanRequest) GetAcceptsCompression() bool {
 	return false
 }
 
+func (x *ScanRequest) GetSession() *SessionRead {
+	if x != nil {
+		return x.Session
+	}
+	return nil
+}
+
 type ScanResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rows          []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
@@ -1994,7 +2122,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2134,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2147,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -2066,7 +2194,7 @@ type ScanPage struct {
 
 func (x *ScanPage) Reset() {
 	*x = ScanPage{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2206,7 @@ func (x *ScanPage) String() string {
 func (*ScanPage) ProtoMessage() {}
 
 func (x *ScanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2219,7 @@ func (x *ScanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPage.ProtoReflect.Descriptor instead.
 func (*ScanPage) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ScanPage) GetEncodedRows() []byte {
@@ -2143,7 +2271,7 @@ type GetTimestampRequest struct {
 
 func (x *GetTimestampRequest) Reset() {
 	*x = GetTimestampRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2283,7 @@ func (x *GetTimestampRequest) String() string {
 func (*GetTimestampRequest) ProtoMessage() {}
 
 func (x *GetTimestampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2296,7 @@ func (x *GetTimestampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampRequest.ProtoReflect.Descriptor instead.
 func (*GetTimestampRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetTimestampRequest) GetSpans() []*Span {
@@ -2201,7 +2329,7 @@ type GetTimestampResponse struct {
 
 func (x *GetTimestampResponse) Reset() {
 	*x = GetTimestampResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2341,7 @@ func (x *GetTimestampResponse) String() string {
 func (*GetTimestampResponse) ProtoMessage() {}
 
 func (x *GetTimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2354,7 @@ func (x *GetTimestampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampResponse.ProtoReflect.Descriptor instead.
 func (*GetTimestampResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetTimestampResponse) GetTimestamp() uint64 {
@@ -2264,7 +2392,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2404,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2417,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{27}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -2393,7 +2521,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2533,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2546,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{28}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -2487,7 +2615,7 @@ type GetRouteRequest struct {
 
 func (x *GetRouteRequest) Reset() {
 	*x = GetRouteRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2627,7 @@ func (x *GetRouteRequest) String() string {
 func (*GetRouteRequest) ProtoMessage() {}
 
 func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2640,7 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{29}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetRouteRequest) GetKey() []byte {
@@ -2534,7 +2662,7 @@ type GetRouteResponse struct {
 
 func (x *GetRouteResponse) Reset() {
 	*x = GetRouteResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2674,7 @@ func (x *GetRouteResponse) String() string {
 func (*GetRouteResponse) ProtoMessage() {}
 
 func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2687,7 @@ func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteResponse.ProtoReflect.Descriptor instead.
 func (*GetRouteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{30}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetRouteResponse) GetRoute() *Route {
@@ -2585,7 +2713,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2725,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2738,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{31}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -2633,7 +2761,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2773,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2786,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{32}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -2698,14 +2826,16 @@ type Error struct {
 	// PRECONDITION_FAILED: the index of one failed precondition.
 	PreconditionIndex uint32 `protobuf:"varint,10,opt,name=precondition_index,json=preconditionIndex,proto3" json:"precondition_index,omitempty"`
 	// PRECONDITION_FAILED: if not zero, the position in mutations, from 1, of an add that would overflow, or has found no counter.
-	AddPosition   uint32 `protobuf:"varint,11,opt,name=add_position,json=addPosition,proto3" json:"add_position,omitempty"`
+	AddPosition uint32 `protobuf:"varint,11,opt,name=add_position,json=addPosition,proto3" json:"add_position,omitempty"`
+	// PRECONDITION_FAILED of a write: at or above the timestamp at which its keys were read. Release 0.13.0 sends zero.
+	ReadTimestamp uint64 `protobuf:"fixed64,115,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2847,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2860,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{33}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -2789,6 +2919,13 @@ func (x *Error) GetAddPosition() uint32 {
 	return 0
 }
 
+func (x *Error) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
 type ReplicaDescriptor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A sequence number in the high 32 bits and the node ID in the low 32 bits.
@@ -2802,7 +2939,7 @@ type ReplicaDescriptor struct {
 
 func (x *ReplicaDescriptor) Reset() {
 	*x = ReplicaDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2951,7 @@ func (x *ReplicaDescriptor) String() string {
 func (*ReplicaDescriptor) ProtoMessage() {}
 
 func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2964,7 @@ func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescriptor.ProtoReflect.Descriptor instead.
 func (*ReplicaDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{34}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplicaDescriptor) GetId() uint64 {
@@ -2874,7 +3011,7 @@ type ShardDescriptor struct {
 
 func (x *ShardDescriptor) Reset() {
 	*x = ShardDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +3023,7 @@ func (x *ShardDescriptor) String() string {
 func (*ShardDescriptor) ProtoMessage() {}
 
 func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +3036,7 @@ func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDescriptor.ProtoReflect.Descriptor instead.
 func (*ShardDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{35}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardDescriptor) GetId() uint64 {
@@ -2984,7 +3121,7 @@ type ShardRecovery struct {
 
 func (x *ShardRecovery) Reset() {
 	*x = ShardRecovery{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[36]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3133,7 @@ func (x *ShardRecovery) String() string {
 func (*ShardRecovery) ProtoMessage() {}
 
 func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[36]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3146,7 @@ func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecovery.ProtoReflect.Descriptor instead.
 func (*ShardRecovery) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{36}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShardRecovery) GetEpoch() uint64 {
@@ -3060,7 +3197,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[37]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3209,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[37]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3222,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{37}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Route) GetShard() *ShardDescriptor {
@@ -3113,13 +3250,14 @@ type NodeAddress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone          string                 `protobuf:"bytes,115,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[38]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3269,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[38]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3282,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{38}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeAddress) GetNodeId() uint32 {
@@ -3157,6 +3295,13 @@ func (x *NodeAddress) GetNodeId() uint32 {
 func (x *NodeAddress) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *NodeAddress) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -3178,7 +3323,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[39]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3335,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[39]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3348,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{39}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetRoutesRequest) GetSpan() *Span {
@@ -3266,7 +3411,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[40]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3278,7 +3423,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[40]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3291,7 +3436,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{40}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -3383,6 +3528,59 @@ func (x *GetRoutesResponse) GetIsPartial() bool {
 		return x.IsPartial
 	}
 	return false
+}
+
+// Segment applies from start to the start of the next one.
+type SessionToken_Segment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	MinTimestamp  uint64                 `protobuf:"fixed64,2,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionToken_Segment) Reset() {
+	*x = SessionToken_Segment{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionToken_Segment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionToken_Segment) ProtoMessage() {}
+
+func (x *SessionToken_Segment) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionToken_Segment.ProtoReflect.Descriptor instead.
+func (*SessionToken_Segment) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{16, 0}
+}
+
+func (x *SessionToken_Segment) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *SessionToken_Segment) GetMinTimestamp() uint64 {
+	if x != nil {
+		return x.MinTimestamp
+	}
+	return 0
 }
 
 var File_api_tidemarkpb_kv_proto protoreflect.FileDescriptor
@@ -3499,12 +3697,24 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\"m\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\"\xa1\x01\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12&\n" +
-	"\x0freplica_node_id\x18\x03 \x01(\rR\rreplicaNodeId\"^\n" +
+	"\x0freplica_node_id\x18\x03 \x01(\rR\rreplicaNodeId\x122\n" +
+	"\asession\x18s \x01(\v2\x18.tidemark.v1.SessionReadR\asession\"Q\n" +
+	"\vSessionRead\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
+	"\rmin_timestamp\x18\x02 \x01(\x06R\fminTimestamp\"\xb2\x01\n" +
+	"\fSessionToken\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12=\n" +
+	"\bsegments\x18\x02 \x03(\v2!.tidemark.v1.SessionToken.SegmentR\bsegments\x1aD\n" +
+	"\aSegment\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12#\n" +
+	"\rmin_timestamp\x18\x02 \x01(\x06R\fminTimestamp\"^\n" +
 	"\vGetResponse\x12\"\n" +
 	"\x03row\x18\x01 \x01(\v2\x10.tidemark.v1.RowR\x03row\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestampJ\x04\b\x03\x10\x04\"\x82\x01\n" +
@@ -3532,7 +3742,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x10GetUsageResponse\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\x04R\browCount\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x02 \x01(\x04R\tbyteCount\"\xdd\x02\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\"\x91\x03\n" +
 	"\vScanRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12&\n" +
@@ -3545,7 +3755,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"count_only\x18\b \x01(\bR\tcountOnly\x12\x16\n" +
 	"\x06strict\x18\n" +
 	" \x01(\bR\x06strict\x12/\n" +
-	"\x13accepts_compression\x18( \x01(\bR\x12acceptsCompression\"\xb2\x01\n" +
+	"\x13accepts_compression\x18( \x01(\bR\x12acceptsCompression\x122\n" +
+	"\asession\x18s \x01(\v2\x18.tidemark.v1.SessionReadR\asession\"\xb2\x01\n" +
 	"\fScanResponse\x12$\n" +
 	"\x04rows\x18\x01 \x03(\v2\x10.tidemark.v1.RowR\x04rows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x128\n" +
@@ -3598,7 +3809,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.tidemark.v1.ResponseR\tresponses\x12>\n" +
 	"\x1bbatch_interval_microseconds\x18\x02 \x01(\rR\x19batchIntervalMicroseconds\x12\x16\n" +
-	"\x06credit\x18} \x01(\rR\x06credit\"\xb2\x02\n" +
+	"\x06credit\x18} \x01(\rR\x06credit\"\xd9\x02\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.tidemark.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +
@@ -3609,7 +3820,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x0fis_rate_limited\x18\x06 \x01(\bR\risRateLimited\x12-\n" +
 	"\x12precondition_index\x18\n" +
 	" \x01(\rR\x11preconditionIndex\x12!\n" +
-	"\fadd_position\x18\v \x01(\rR\vaddPosition\"r\n" +
+	"\fadd_position\x18\v \x01(\rR\vaddPosition\x12%\n" +
+	"\x0eread_timestamp\x18s \x01(\x06R\rreadTimestamp\"r\n" +
 	"\x11ReplicaDescriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x18.tidemark.v1.ReplicaRoleR\x04role\x12\x1f\n" +
@@ -3637,10 +3849,11 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x05Route\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"@\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"T\n" +
 	"\vNodeAddress\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x94\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18s \x01(\tR\x04zone\"\x94\x01\n" +
 	"\x10GetRoutesRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12&\n" +
@@ -3712,7 +3925,7 @@ func file_api_tidemarkpb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(ErrorCode)(0),               // 0: tidemark.v1.ErrorCode
 	(ReplicaRole)(0),             // 1: tidemark.v1.ReplicaRole
@@ -3731,32 +3944,35 @@ var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(*WriteResponse)(nil),        // 14: tidemark.v1.WriteResponse
 	(*Row)(nil),                  // 15: tidemark.v1.Row
 	(*GetRequest)(nil),           // 16: tidemark.v1.GetRequest
-	(*GetResponse)(nil),          // 17: tidemark.v1.GetResponse
-	(*MultiGetRequest)(nil),      // 18: tidemark.v1.MultiGetRequest
-	(*MultiGetResponse)(nil),     // 19: tidemark.v1.MultiGetResponse
-	(*MultiScanRequest)(nil),     // 20: tidemark.v1.MultiScanRequest
-	(*MultiScanResponse)(nil),    // 21: tidemark.v1.MultiScanResponse
-	(*GetUsageRequest)(nil),      // 22: tidemark.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),     // 23: tidemark.v1.GetUsageResponse
-	(*ScanRequest)(nil),          // 24: tidemark.v1.ScanRequest
-	(*ScanResponse)(nil),         // 25: tidemark.v1.ScanResponse
-	(*ScanPage)(nil),             // 26: tidemark.v1.ScanPage
-	(*GetTimestampRequest)(nil),  // 27: tidemark.v1.GetTimestampRequest
-	(*GetTimestampResponse)(nil), // 28: tidemark.v1.GetTimestampResponse
-	(*Request)(nil),              // 29: tidemark.v1.Request
-	(*Response)(nil),             // 30: tidemark.v1.Response
-	(*GetRouteRequest)(nil),      // 31: tidemark.v1.GetRouteRequest
-	(*GetRouteResponse)(nil),     // 32: tidemark.v1.GetRouteResponse
-	(*RequestBatch)(nil),         // 33: tidemark.v1.RequestBatch
-	(*ResponseBatch)(nil),        // 34: tidemark.v1.ResponseBatch
-	(*Error)(nil),                // 35: tidemark.v1.Error
-	(*ReplicaDescriptor)(nil),    // 36: tidemark.v1.ReplicaDescriptor
-	(*ShardDescriptor)(nil),      // 37: tidemark.v1.ShardDescriptor
-	(*ShardRecovery)(nil),        // 38: tidemark.v1.ShardRecovery
-	(*Route)(nil),                // 39: tidemark.v1.Route
-	(*NodeAddress)(nil),          // 40: tidemark.v1.NodeAddress
-	(*GetRoutesRequest)(nil),     // 41: tidemark.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),    // 42: tidemark.v1.GetRoutesResponse
+	(*SessionRead)(nil),          // 17: tidemark.v1.SessionRead
+	(*SessionToken)(nil),         // 18: tidemark.v1.SessionToken
+	(*GetResponse)(nil),          // 19: tidemark.v1.GetResponse
+	(*MultiGetRequest)(nil),      // 20: tidemark.v1.MultiGetRequest
+	(*MultiGetResponse)(nil),     // 21: tidemark.v1.MultiGetResponse
+	(*MultiScanRequest)(nil),     // 22: tidemark.v1.MultiScanRequest
+	(*MultiScanResponse)(nil),    // 23: tidemark.v1.MultiScanResponse
+	(*GetUsageRequest)(nil),      // 24: tidemark.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),     // 25: tidemark.v1.GetUsageResponse
+	(*ScanRequest)(nil),          // 26: tidemark.v1.ScanRequest
+	(*ScanResponse)(nil),         // 27: tidemark.v1.ScanResponse
+	(*ScanPage)(nil),             // 28: tidemark.v1.ScanPage
+	(*GetTimestampRequest)(nil),  // 29: tidemark.v1.GetTimestampRequest
+	(*GetTimestampResponse)(nil), // 30: tidemark.v1.GetTimestampResponse
+	(*Request)(nil),              // 31: tidemark.v1.Request
+	(*Response)(nil),             // 32: tidemark.v1.Response
+	(*GetRouteRequest)(nil),      // 33: tidemark.v1.GetRouteRequest
+	(*GetRouteResponse)(nil),     // 34: tidemark.v1.GetRouteResponse
+	(*RequestBatch)(nil),         // 35: tidemark.v1.RequestBatch
+	(*ResponseBatch)(nil),        // 36: tidemark.v1.ResponseBatch
+	(*Error)(nil),                // 37: tidemark.v1.Error
+	(*ReplicaDescriptor)(nil),    // 38: tidemark.v1.ReplicaDescriptor
+	(*ShardDescriptor)(nil),      // 39: tidemark.v1.ShardDescriptor
+	(*ShardRecovery)(nil),        // 40: tidemark.v1.ShardRecovery
+	(*Route)(nil),                // 41: tidemark.v1.Route
+	(*NodeAddress)(nil),          // 42: tidemark.v1.NodeAddress
+	(*GetRoutesRequest)(nil),     // 43: tidemark.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),    // 44: tidemark.v1.GetRoutesResponse
+	(*SessionToken_Segment)(nil), // 45: tidemark.v1.SessionToken.Segment
 }
 var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
 	6,  // 0: tidemark.v1.Mutation.computation:type_name -> tidemark.v1.Computation
@@ -3773,66 +3989,69 @@ var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
 	12, // 11: tidemark.v1.SealChange.retention:type_name -> tidemark.v1.RetentionChange
 	2,  // 12: tidemark.v1.RetentionChange.span:type_name -> tidemark.v1.Span
 	4,  // 13: tidemark.v1.PurgeOptions.fence:type_name -> tidemark.v1.Fence
-	15, // 14: tidemark.v1.GetResponse.row:type_name -> tidemark.v1.Row
-	15, // 15: tidemark.v1.MultiGetResponse.rows:type_name -> tidemark.v1.Row
-	2,  // 16: tidemark.v1.MultiScanRequest.spans:type_name -> tidemark.v1.Span
-	25, // 17: tidemark.v1.MultiScanResponse.pages:type_name -> tidemark.v1.ScanResponse
-	2,  // 18: tidemark.v1.GetUsageRequest.span:type_name -> tidemark.v1.Span
-	2,  // 19: tidemark.v1.ScanRequest.span:type_name -> tidemark.v1.Span
-	15, // 20: tidemark.v1.ScanResponse.rows:type_name -> tidemark.v1.Row
-	2,  // 21: tidemark.v1.ScanResponse.remaining_span:type_name -> tidemark.v1.Span
-	2,  // 22: tidemark.v1.ScanPage.remaining_span:type_name -> tidemark.v1.Span
-	2,  // 23: tidemark.v1.GetTimestampRequest.spans:type_name -> tidemark.v1.Span
-	10, // 24: tidemark.v1.Request.write:type_name -> tidemark.v1.WriteRequest
-	16, // 25: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
-	24, // 26: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
-	27, // 27: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
-	31, // 28: tidemark.v1.Request.get_route:type_name -> tidemark.v1.GetRouteRequest
-	18, // 29: tidemark.v1.Request.multi_get:type_name -> tidemark.v1.MultiGetRequest
-	22, // 30: tidemark.v1.Request.get_usage:type_name -> tidemark.v1.GetUsageRequest
-	20, // 31: tidemark.v1.Request.multi_scan:type_name -> tidemark.v1.MultiScanRequest
-	35, // 32: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
-	14, // 33: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
-	17, // 34: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
-	26, // 35: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
-	28, // 36: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
-	32, // 37: tidemark.v1.Response.get_route:type_name -> tidemark.v1.GetRouteResponse
-	23, // 38: tidemark.v1.Response.get_usage:type_name -> tidemark.v1.GetUsageResponse
-	39, // 39: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
-	29, // 40: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
-	30, // 41: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
-	0,  // 42: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
-	39, // 43: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
-	1,  // 44: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
-	36, // 45: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	38, // 46: tidemark.v1.ShardDescriptor.lineage:type_name -> tidemark.v1.ShardRecovery
-	37, // 47: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 48: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
-	39, // 49: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
-	40, // 50: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
-	10, // 51: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
-	16, // 52: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
-	18, // 53: tidemark.v1.KeyValue.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	20, // 54: tidemark.v1.KeyValue.MultiScan:input_type -> tidemark.v1.MultiScanRequest
-	24, // 55: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
-	22, // 56: tidemark.v1.KeyValue.GetUsage:input_type -> tidemark.v1.GetUsageRequest
-	27, // 57: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
-	33, // 58: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
-	41, // 59: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
-	14, // 60: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
-	17, // 61: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
-	19, // 62: tidemark.v1.KeyValue.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	21, // 63: tidemark.v1.KeyValue.MultiScan:output_type -> tidemark.v1.MultiScanResponse
-	25, // 64: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
-	23, // 65: tidemark.v1.KeyValue.GetUsage:output_type -> tidemark.v1.GetUsageResponse
-	28, // 66: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
-	34, // 67: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
-	42, // 68: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
-	60, // [60:69] is the sub-list for method output_type
-	51, // [51:60] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	17, // 14: tidemark.v1.GetRequest.session:type_name -> tidemark.v1.SessionRead
+	45, // 15: tidemark.v1.SessionToken.segments:type_name -> tidemark.v1.SessionToken.Segment
+	15, // 16: tidemark.v1.GetResponse.row:type_name -> tidemark.v1.Row
+	15, // 17: tidemark.v1.MultiGetResponse.rows:type_name -> tidemark.v1.Row
+	2,  // 18: tidemark.v1.MultiScanRequest.spans:type_name -> tidemark.v1.Span
+	27, // 19: tidemark.v1.MultiScanResponse.pages:type_name -> tidemark.v1.ScanResponse
+	2,  // 20: tidemark.v1.GetUsageRequest.span:type_name -> tidemark.v1.Span
+	2,  // 21: tidemark.v1.ScanRequest.span:type_name -> tidemark.v1.Span
+	17, // 22: tidemark.v1.ScanRequest.session:type_name -> tidemark.v1.SessionRead
+	15, // 23: tidemark.v1.ScanResponse.rows:type_name -> tidemark.v1.Row
+	2,  // 24: tidemark.v1.ScanResponse.remaining_span:type_name -> tidemark.v1.Span
+	2,  // 25: tidemark.v1.ScanPage.remaining_span:type_name -> tidemark.v1.Span
+	2,  // 26: tidemark.v1.GetTimestampRequest.spans:type_name -> tidemark.v1.Span
+	10, // 27: tidemark.v1.Request.write:type_name -> tidemark.v1.WriteRequest
+	16, // 28: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
+	26, // 29: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
+	29, // 30: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
+	33, // 31: tidemark.v1.Request.get_route:type_name -> tidemark.v1.GetRouteRequest
+	20, // 32: tidemark.v1.Request.multi_get:type_name -> tidemark.v1.MultiGetRequest
+	24, // 33: tidemark.v1.Request.get_usage:type_name -> tidemark.v1.GetUsageRequest
+	22, // 34: tidemark.v1.Request.multi_scan:type_name -> tidemark.v1.MultiScanRequest
+	37, // 35: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
+	14, // 36: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
+	19, // 37: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
+	28, // 38: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
+	30, // 39: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
+	34, // 40: tidemark.v1.Response.get_route:type_name -> tidemark.v1.GetRouteResponse
+	25, // 41: tidemark.v1.Response.get_usage:type_name -> tidemark.v1.GetUsageResponse
+	41, // 42: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
+	31, // 43: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
+	32, // 44: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
+	0,  // 45: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
+	41, // 46: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
+	1,  // 47: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
+	38, // 48: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	40, // 49: tidemark.v1.ShardDescriptor.lineage:type_name -> tidemark.v1.ShardRecovery
+	39, // 50: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 51: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
+	41, // 52: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
+	42, // 53: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
+	10, // 54: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
+	16, // 55: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
+	20, // 56: tidemark.v1.KeyValue.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	22, // 57: tidemark.v1.KeyValue.MultiScan:input_type -> tidemark.v1.MultiScanRequest
+	26, // 58: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
+	24, // 59: tidemark.v1.KeyValue.GetUsage:input_type -> tidemark.v1.GetUsageRequest
+	29, // 60: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
+	35, // 61: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
+	43, // 62: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
+	14, // 63: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
+	19, // 64: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
+	21, // 65: tidemark.v1.KeyValue.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	23, // 66: tidemark.v1.KeyValue.MultiScan:output_type -> tidemark.v1.MultiScanResponse
+	27, // 67: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
+	25, // 68: tidemark.v1.KeyValue.GetUsage:output_type -> tidemark.v1.GetUsageResponse
+	30, // 69: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
+	36, // 70: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
+	44, // 71: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
+	63, // [63:72] is the sub-list for method output_type
+	54, // [54:63] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_kv_proto_init() }
@@ -3848,7 +4067,7 @@ func file_api_tidemarkpb_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_kv_proto_rawDesc), len(file_api_tidemarkpb_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,6 +46,23 @@ func (request *Request) GetReadTimestamp() uint64 {
 	return max(request.Get.GetReadTimestamp(), request.Scan.GetReadTimestamp(), request.MultiGet.GetReadTimestamp(), request.MultiScan.GetReadTimestamp())
 }
 
+// GetSession returns the option of a session read, or nil for any other request.
+func (request *Request) GetSession() *SessionRead {
+	return cmp.Or(request.Get.GetSession(), request.Scan.GetSession())
+}
+
+// validate accepts nil. The parameters are fields of the read.
+func (session *SessionRead) validate(readTimestamp uint64, replicaNodeID uint32, isStrict bool) *Error {
+	if session == nil {
+		return nil
+	}
+	if readTimestamp != 0 || replicaNodeID != 0 || isStrict {
+		return NewInvalidError("a session read has read_timestamp %d, replica_node_id %d and strict %t, expected none of them",
+			readTimestamp, replicaNodeID, isStrict)
+	}
+	return validateTimestamp("session.min_timestamp", session.MinTimestamp)
+}
+
 // GetRowLimit returns the most rows that the page may return or count.
 func (request *ScanRequest) GetRowLimit() uint32 {
 	switch {

@@ -94,8 +94,10 @@ type Role struct {
 	SealSpans []*Span `protobuf:"bytes,8,rep,name=seal_spans,json=sealSpans,proto3" json:"seal_spans,omitempty"`
 	// With read_spans, permits reads at timestamps before the history, which only a hold keeps readable.
 	ReadHeldSpans []*Span `protobuf:"bytes,9,rep,name=read_held_spans,json=readHeldSpans,proto3" json:"read_held_spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With read_spans, permits session reads. The role "admin" does not include it. It needs cluster version 7.
+	SessionReadSpans []*Span `protobuf:"bytes,115,rep,name=session_read_spans,json=sessionReadSpans,proto3" json:"session_read_spans,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Role) Reset() {
@@ -191,13 +193,23 @@ func (x *Role) GetReadHeldSpans() []*Span {
 	return nil
 }
 
+func (x *Role) GetSessionReadSpans() []*Span {
+	if x != nil {
+		return x.SessionReadSpans
+	}
+	return nil
+}
+
 type RoleList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Roles []*Role                `protobuf:"bytes,1,rep,name=roles,proto3" json:"roles,omitempty"`
 	// Set by ListRoles if the directory did not answer. The roles are then those that the node enforces, which may be old.
 	IsUnconfirmed bool `protobuf:"varint,2,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The number of changes that may have forbidden a session read, and of those that every node has since confirmed.
+	SessionRevocationCount          uint64 `protobuf:"varint,115,opt,name=session_revocation_count,json=sessionRevocationCount,proto3" json:"session_revocation_count,omitempty"`
+	ConfirmedSessionRevocationCount uint64 `protobuf:"varint,116,opt,name=confirmed_session_revocation_count,json=confirmedSessionRevocationCount,proto3" json:"confirmed_session_revocation_count,omitempty"`
+	unknownFields                   protoimpl.UnknownFields
+	sizeCache                       protoimpl.SizeCache
 }
 
 func (x *RoleList) Reset() {
@@ -242,6 +254,20 @@ func (x *RoleList) GetIsUnconfirmed() bool {
 		return x.IsUnconfirmed
 	}
 	return false
+}
+
+func (x *RoleList) GetSessionRevocationCount() uint64 {
+	if x != nil {
+		return x.SessionRevocationCount
+	}
+	return 0
+}
+
+func (x *RoleList) GetConfirmedSessionRevocationCount() uint64 {
+	if x != nil {
+		return x.ConfirmedSessionRevocationCount
+	}
+	return 0
 }
 
 type ListRolesRequest struct {
@@ -380,7 +406,7 @@ var File_api_tidemarkpb_roles_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_roles_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/tidemarkpb/roles.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xb5\x03\n" +
+	"\x1aapi/tidemarkpb/roles.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xf6\x03\n" +
 	"\x04Role\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x120\n" +
@@ -394,10 +420,13 @@ const file_api_tidemarkpb_roles_proto_rawDesc = "" +
 	"hold_spans\x18\a \x03(\v2\x11.tidemark.v1.SpanR\tholdSpans\x120\n" +
 	"\n" +
 	"seal_spans\x18\b \x03(\v2\x11.tidemark.v1.SpanR\tsealSpans\x129\n" +
-	"\x0fread_held_spans\x18\t \x03(\v2\x11.tidemark.v1.SpanR\rreadHeldSpans\"Z\n" +
+	"\x0fread_held_spans\x18\t \x03(\v2\x11.tidemark.v1.SpanR\rreadHeldSpans\x12?\n" +
+	"\x12session_read_spans\x18s \x03(\v2\x11.tidemark.v1.SpanR\x10sessionReadSpans\"\xe1\x01\n" +
 	"\bRoleList\x12'\n" +
 	"\x05roles\x18\x01 \x03(\v2\x11.tidemark.v1.RoleR\x05roles\x12%\n" +
-	"\x0eis_unconfirmed\x18\x02 \x01(\bR\risUnconfirmed\"\x12\n" +
+	"\x0eis_unconfirmed\x18\x02 \x01(\bR\risUnconfirmed\x128\n" +
+	"\x18session_revocation_count\x18s \x01(\x04R\x16sessionRevocationCount\x12K\n" +
+	"\"confirmed_session_revocation_count\x18t \x01(\x04R\x1fconfirmedSessionRevocationCount\"\x12\n" +
 	"\x10ListRolesRequest\"\x15\n" +
 	"\x13WaitForRolesRequest\"\xfb\x01\n" +
 	"\x11ChangeRoleRequest\x12=\n" +
@@ -448,21 +477,22 @@ var file_api_tidemarkpb_roles_proto_depIdxs = []int32{
 	6,  // 4: tidemark.v1.Role.hold_spans:type_name -> tidemark.v1.Span
 	6,  // 5: tidemark.v1.Role.seal_spans:type_name -> tidemark.v1.Span
 	6,  // 6: tidemark.v1.Role.read_held_spans:type_name -> tidemark.v1.Span
-	1,  // 7: tidemark.v1.RoleList.roles:type_name -> tidemark.v1.Role
-	0,  // 8: tidemark.v1.ChangeRoleRequest.action:type_name -> tidemark.v1.ChangeRoleRequest.Action
-	1,  // 9: tidemark.v1.ChangeRoleRequest.role:type_name -> tidemark.v1.Role
-	7,  // 10: tidemark.v1.ChangeRoleRequest.fence:type_name -> tidemark.v1.Fence
-	3,  // 11: tidemark.v1.Roles.ListRoles:input_type -> tidemark.v1.ListRolesRequest
-	5,  // 12: tidemark.v1.Roles.ChangeRole:input_type -> tidemark.v1.ChangeRoleRequest
-	4,  // 13: tidemark.v1.Roles.WaitForRoles:input_type -> tidemark.v1.WaitForRolesRequest
-	2,  // 14: tidemark.v1.Roles.ListRoles:output_type -> tidemark.v1.RoleList
-	2,  // 15: tidemark.v1.Roles.ChangeRole:output_type -> tidemark.v1.RoleList
-	2,  // 16: tidemark.v1.Roles.WaitForRoles:output_type -> tidemark.v1.RoleList
-	14, // [14:17] is the sub-list for method output_type
-	11, // [11:14] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 7: tidemark.v1.Role.session_read_spans:type_name -> tidemark.v1.Span
+	1,  // 8: tidemark.v1.RoleList.roles:type_name -> tidemark.v1.Role
+	0,  // 9: tidemark.v1.ChangeRoleRequest.action:type_name -> tidemark.v1.ChangeRoleRequest.Action
+	1,  // 10: tidemark.v1.ChangeRoleRequest.role:type_name -> tidemark.v1.Role
+	7,  // 11: tidemark.v1.ChangeRoleRequest.fence:type_name -> tidemark.v1.Fence
+	3,  // 12: tidemark.v1.Roles.ListRoles:input_type -> tidemark.v1.ListRolesRequest
+	5,  // 13: tidemark.v1.Roles.ChangeRole:input_type -> tidemark.v1.ChangeRoleRequest
+	4,  // 14: tidemark.v1.Roles.WaitForRoles:input_type -> tidemark.v1.WaitForRolesRequest
+	2,  // 15: tidemark.v1.Roles.ListRoles:output_type -> tidemark.v1.RoleList
+	2,  // 16: tidemark.v1.Roles.ChangeRole:output_type -> tidemark.v1.RoleList
+	2,  // 17: tidemark.v1.Roles.WaitForRoles:output_type -> tidemark.v1.RoleList
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_roles_proto_init() }

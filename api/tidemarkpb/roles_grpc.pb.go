@@ -36,7 +36,8 @@ type RolesClient interface {
 	// ChangeRole stores a change. A removal then continues as WaitForRoles, and stays stored if that fails.
 	ChangeRole(ctx context.Context, in *ChangeRoleRequest, opts ...grpc.CallOption) (*RoleList, error)
 	// WaitForRoles returns once every shard has logged the version of the current roles, and has decided
-	// the writes that earlier ones authorized. Otherwise it fails with UNAVAILABLE, and names a shard.
+	// the writes that earlier ones authorized. After a revocation of session reads, every node must also have the roles.
+	// Otherwise it fails with UNAVAILABLE, and names a shard or a node.
 	WaitForRoles(ctx context.Context, in *WaitForRolesRequest, opts ...grpc.CallOption) (*RoleList, error)
 }
 
@@ -90,7 +91,8 @@ type RolesServer interface {
 	// ChangeRole stores a change. A removal then continues as WaitForRoles, and stays stored if that fails.
 	ChangeRole(context.Context, *ChangeRoleRequest) (*RoleList, error)
 	// WaitForRoles returns once every shard has logged the version of the current roles, and has decided
-	// the writes that earlier ones authorized. Otherwise it fails with UNAVAILABLE, and names a shard.
+	// the writes that earlier ones authorized. After a revocation of session reads, every node must also have the roles.
+	// Otherwise it fails with UNAVAILABLE, and names a shard or a node.
 	WaitForRoles(context.Context, *WaitForRolesRequest) (*RoleList, error)
 	mustEmbedUnimplementedRolesServer()
 }

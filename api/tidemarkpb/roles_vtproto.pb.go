@@ -49,6 +49,20 @@ func (m *Role) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SessionReadSpans) > 0 {
+		for iNdEx := len(m.SessionReadSpans) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SessionReadSpans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
 	if len(m.ReadHeldSpans) > 0 {
 		for iNdEx := len(m.ReadHeldSpans) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ReadHeldSpans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -181,6 +195,20 @@ func (m *RoleList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfirmedSessionRevocationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedSessionRevocationCount))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.SessionRevocationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionRevocationCount))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.IsUnconfirmed {
 		i--
@@ -389,6 +417,12 @@ func (m *Role) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.SessionReadSpans) > 0 {
+		for _, e := range m.SessionReadSpans {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -407,6 +441,12 @@ func (m *RoleList) SizeVT() (n int) {
 	}
 	if m.IsUnconfirmed {
 		n += 2
+	}
+	if m.SessionRevocationCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SessionRevocationCount))
+	}
+	if m.ConfirmedSessionRevocationCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedSessionRevocationCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -784,6 +824,40 @@ func (m *Role) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 115:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionReadSpans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SessionReadSpans = append(m.SessionReadSpans, &Span{})
+			if err := m.SessionReadSpans[len(m.SessionReadSpans)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -889,6 +963,44 @@ func (m *RoleList) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnconfirmed = bool(v != 0)
+		case 115:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionRevocationCount", wireType)
+			}
+			m.SessionRevocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionRevocationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 116:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedSessionRevocationCount", wireType)
+			}
+			m.ConfirmedSessionRevocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedSessionRevocationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1494,6 +1606,40 @@ func (m *Role) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 115:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionReadSpans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SessionReadSpans = append(m.SessionReadSpans, &Span{})
+			if err := m.SessionReadSpans[len(m.SessionReadSpans)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1599,6 +1745,44 @@ func (m *RoleList) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUnconfirmed = bool(v != 0)
+		case 115:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionRevocationCount", wireType)
+			}
+			m.SessionRevocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionRevocationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 116:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedSessionRevocationCount", wireType)
+			}
+			m.ConfirmedSessionRevocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedSessionRevocationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

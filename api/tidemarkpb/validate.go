@@ -137,7 +137,7 @@ func (request *GetRequest) Validate() *Error {
 	if failure := validateKey("key", request.Key); failure != nil {
 		return failure
 	}
-	return validateTimestamp("read_timestamp", request.ReadTimestamp)
+	return cmp.Or(validateTimestamp("read_timestamp", request.ReadTimestamp), request.Session.validate(request.ReadTimestamp, request.ReplicaNodeId, false))
 }
 
 // Validate returns an INVALID_ARGUMENT error if the scan breaks a limit, or nil.
@@ -148,7 +148,8 @@ func (request *ScanRequest) Validate() *Error {
 	if failure := request.Span.Validate("span"); failure != nil {
 		return failure
 	}
-	return cmp.Or(validateTimestamp("read_timestamp", request.ReadTimestamp), validateOrigin("written_after", request.WrittenAfter))
+	return cmp.Or(validateTimestamp("read_timestamp", request.ReadTimestamp), validateOrigin("written_after", request.WrittenAfter),
+		request.Session.validate(request.ReadTimestamp, request.ReplicaNodeId, request.Strict))
 }
 
 // Validate returns an INVALID_ARGUMENT error if the spans break a limit, or nil.

@@ -90,6 +90,7 @@ var shapes = map[string]string{
 	"7-reads":        "--reads-per-write=7",
 	"gets":           "--get-share=1 --one-row-calls",
 	"older-pages":    "--page-rows=100 --older-page-share=0.5",
+	"sessions":       "--sessions=1000",
 	"one-row":        "--one-row-calls",
 	"long-keys":      "--key-padding=200",
 	"random-keys":    "--random-keys",

@@ -8,6 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // ListRoles returns the current roles or, while the directory is unavailable, those that the node enforces, marked as unconfirmed.
@@ -28,6 +29,13 @@ func (gate *Gate) ListRoles(done func(*pb.RoleList, *pb.Error)) {
 // StoreChange makes change durable, and returns the resulting roles. An addition then applies on every node that reaches the directory.
 // user must be an administrator in the roles that change replaces, so a call in progress cannot undo its caller's revocation.
 func (gate *Gate) StoreChange(user string, change *pb.ChangeRoleRequest, done func(*pb.RoleList, *pb.Error)) {
+	if len(change.Role.GetSessionReadSpans()) > 0 {
+		failure := gate.options.Directory.CheckGate(version.SessionReads, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "session reads")
+		if failure != nil {
+			done(nil, failure)
+			return
+		}
+	}
 	var result *pb.RoleList
 	update := func(old []byte) ([]byte, *pb.Error) {
 		list, failure := decodeRoles(old)
@@ -63,19 +71,26 @@ func (gate *Gate) StoreChange(user string, change *pb.ChangeRoleRequest, done fu
 }
 
 // WaitForRoles succeeds once no request that the current roles forbid can still read or commit a row, or mark a purge undone.
-// That needs a quorum of the directory and of every shard, but no particular node.
+// That needs a quorum of the directory and of every shard, and after a revocation of session reads also every node.
 func (gate *Gate) WaitForRoles(done func(*pb.Error)) {
 	gate.syncRoles(func(failure *pb.Error) {
 		if failure != nil {
 			done(failure)
 			return
 		}
-		gate.options.Coordinator.LogRequestPolicy(&shardpb.RequestPolicy{RolesVersion: gate.current.Load().version}, func(failure *pb.Error) {
+		awaited := gate.current.Load()
+		gate.options.Coordinator.LogRequestPolicy(&shardpb.RequestPolicy{RolesVersion: awaited.version}, func(failure *pb.Error) {
 			if failure != nil {
 				done(failure)
-			} else {
-				gate.invalidateSystemFences(done)
+				return
 			}
+			gate.invalidateSystemFences(func(failure *pb.Error) {
+				if failure != nil || awaited.unconfirmedRevocationCount == 0 {
+					done(failure)
+				} else {
+					gate.confirmSessionRevocations(awaited.unconfirmedRevocationCount, done)
+				}
+			})
 		})
 	})
 }

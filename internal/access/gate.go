@@ -32,6 +32,8 @@ type roles struct {
 	version *shardpb.SettingVersion
 	// guard refuses a request on a shard that has logged a newer version.
 	guard store.Guard
+	// unconfirmedRevocationCount is RoleList.SessionRevocationCount, or zero if every node has confirmed that many.
+	unconfirmedRevocationCount uint64
 }
 
 // Gate admits the requests of users. Its methods run on the loop, unless they say otherwise.
@@ -68,6 +70,9 @@ func (gate *Gate) loadRoles(encoded []byte) {
 		gate.options.Logger.Error("only the user admin has permissions", "error", failure)
 	}
 	loaded := &roles{policy: security.NewPolicy(list), version: gate.options.Directory.GetSettingVersion(security.RolesSetting)}
+	if list.GetSessionRevocationCount() > list.GetConfirmedSessionRevocationCount() {
+		loaded.unconfirmedRevocationCount = list.SessionRevocationCount
+	}
 	loaded.guard = func(logged *shardpb.SettingVersion, _ *shard.State) *pb.Error {
 		if !logged.IsAfter(loaded.version) {
 			return nil

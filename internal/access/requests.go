@@ -16,6 +16,7 @@ import (
 //
 //	write, latest read     the leader's guard compares them with the version in its log
 //	read at a timestamp    a read index first, and then the replica's guard
+//	session read           none: its revocation waits for every node (session_reads.go)
 //	cutoff                 the versions in the voters' reports
 //	purge                  a read index first, because its name and size check precede its write
 
@@ -147,6 +148,8 @@ func (gate *Gate) AuthorizeLocal(user string, request *pb.Request, done func(sto
 		done(nil, nil)
 	case readTimestamp != 0:
 		gate.authorizeHistoricalRead(user, request, readTimestamp, done)
+	case request.GetSession() != nil:
+		gate.authorizeSessionRead(user, request, done)
 	case gate.checkRequest(user, request) == nil:
 		done(gate.current.Load().guard, nil)
 	default:

@@ -12,6 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge/receipt"
+	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
@@ -256,7 +257,11 @@ func logRules[Rule spanRule](step *restoreStep, rules []Rule, setRules func(*sha
 func (step *restoreStep) replaceSetting(name string, value []byte) error {
 	return runInOrder(step.confirmState, func() error {
 		return step.awaitCall(func(done func(*pb.Error)) {
-			if failure := step.checkState(step.restore); failure != nil {
+			failure := step.checkState(step.restore)
+			if failure == nil && name == security.RolesSetting {
+				value, failure = step.Access.AdoptRoles(value)
+			}
+			if failure != nil {
 				done(failure)
 			} else {
 				step.Directory.ReplaceSetting(name, value, done)

@@ -53,11 +53,14 @@ type Checker struct {
 	prunedTimestamp uint64
 	// loads is empty unless Check has set it.
 	loads loadModel
+	// sessionResults are in the order of their addition. laterResults is the result of listLaterResults for the read that is being checked.
+	sessionResults map[SessionID][]SessionResult
+	laterResults   []SessionResult
 }
 
 // New returns a checker for a store that holds no rows, or only rows marked PreexistingValue.
 func New(options Options) *Checker {
-	return &Checker{options: options, absenceByVersion: map[versionID]*absence{}}
+	return &Checker{options: options, absenceByVersion: map[versionID]*absence{}, sessionResults: map[SessionID][]SessionResult{}}
 }
 
 // Check checks a complete history.
@@ -76,6 +79,9 @@ func Check(history History) Report {
 	for index := range history.Reads {
 		checker.AddRead(&history.Reads[index])
 	}
+	for _, result := range history.SessionResults {
+		checker.AddSessionResult(result)
+	}
 	checker.checkObservedOrder(history)
 	checker.checkShardOrder(history)
 	checker.checkAfterTimestamps(history)
@@ -91,6 +97,7 @@ func Check(history History) Report {
 // AddWrite records a completed call. The checker retains write and does not modify it.
 func (checker *Checker) AddWrite(write *Write) {
 	checker.queuedWrites = append(checker.queuedWrites, write)
+	checker.addWriteResults(write)
 }
 
 // AddRead records a completed call. The checker retains read and does not modify it.
@@ -177,6 +184,7 @@ func (checker *Checker) Prune(timestamp uint64, isRetained func(key string) bool
 	}
 	checker.Advance(checker.advancedTime)
 	checker.prunedTimestamp = max(checker.prunedTimestamp, timestamp)
+	checker.pruneSessionResults(timestamp)
 	checker.queuedReads = slices.DeleteFunc(checker.queuedReads, func(read *Read) bool { return !isRetained(read.Span.Start) })
 	for index, write := range checker.queuedWrites {
 		if write.Precondition != nil && !isRetained(write.Precondition.Key) {

@@ -91,6 +91,8 @@ type Write struct {
 	Cutoff  uint64
 	Outcome Outcome
 	Commit  uint64
+	// SessionID is the session that received the outcome.
+	SessionID SessionID
 	// AfterTimestamp is the after_timestamp that was sent, or zero. Only Check uses it.
 	AfterTimestamp uint64
 	// SealsSpans marks a purge with a seal, and IsRefusedBySeal a write that failed as sealed. Only Check uses them.
@@ -129,11 +131,14 @@ type Read struct {
 	Limit int
 	// IsLatest means that the caller gave no timestamp.
 	IsLatest bool
+	// SessionID is the session that received the result. IsSessionRead, which excludes IsLatest, means that the read had its token.
+	SessionID     SessionID
+	IsSessionRead bool
 	// IsStrict marks a latest read that must respect the order of all writes of Span and OtherSpans. Only Check uses it.
 	IsStrict bool
 	// OtherSpans were read by the same call, and have their own records.
 	OtherSpans []Span
-	// Timestamp is the timestamp that was sent or, for a latest read, the one returned.
+	// Timestamp is the timestamp that was sent or, for a latest read or a session read, the one returned.
 	Timestamp uint64
 	// Replica is the node that was asked, or zero. It appears only in messages.
 	Replica uint32
@@ -152,6 +157,8 @@ type History struct {
 	Reads       []Read
 	SealChanges []SealChange
 	Loads       []Load
+	// SessionResults has what sessions have received besides Writes and Reads.
+	SessionResults []SessionResult
 	// ShardStarts, unless it is nil, has the sorted start keys of all shards that have ever existed.
 	ShardStarts []string
 }
@@ -173,6 +180,8 @@ const (
 	KindPartialWrite ViolationKind = "partial_write"
 	// KindStaleRead is a latest read that misses a write acknowledged or observed earlier.
 	KindStaleRead ViolationKind = "stale_read"
+	// KindStaleSessionRead is a session read that lacks a write or a purge which its session had received.
+	KindStaleSessionRead ViolationKind = "stale_session_read"
 	// KindTimestampOrder is a commit timestamp or cutoff that contradicts the order of the calls.
 	KindTimestampOrder ViolationKind = "timestamp_order"
 	// KindLateCutoff is a default cutoff that covers a write sent after it had to be fixed.
@@ -209,6 +218,8 @@ type Report struct {
 	UnknownWriteCount int         `json:"unknown_write_count"`
 	RangeDeleteCount  int         `json:"range_delete_count"`
 	ReadCount         int         `json:"read_count"`
+	// SessionReadCount is a part of ReadCount.
+	SessionReadCount int `json:"session_read_count,omitempty"`
 	// ReadRowCount counts the returned rows that were compared with the model.
 	ReadRowCount int `json:"read_row_count"`
 	// SkippedReadCount counts the reads at timestamps that had been pruned, and any that the caller left out.

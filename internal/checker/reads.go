@@ -19,6 +19,11 @@ func (checker *Checker) checkRead(read *Read) {
 		checker.reportViolation(KindMalformedScan, "scan of %q at %d: %v", read.Span, read.Timestamp, err)
 		return
 	}
+	if checker.laterResults = nil; read.IsSessionRead {
+		checker.report.SessionReadCount++
+		checker.laterResults = checker.listLaterResults(read, span)
+	}
+	checker.AddSessionResult(SessionResult{SessionID: read.SessionID, Time: read.EndTime, Span: span, Timestamp: read.Timestamp})
 	if checker.uncertainKeys.Len() > 0 {
 		for index := range rows {
 			checker.resolveUncertainPut(read, &rows[index])
@@ -110,6 +115,9 @@ func (checker *Checker) checkKey(read *Read, key string, history *keyHistory, ro
 		if slices.ContainsFunc(history.versions[count:], isKnown) || (row != nil && newest.hiddenKnownTime < read.StartTime) {
 			kind = KindStaleRead
 		}
+	}
+	if kind == "" && read.IsSessionRead && isBehindSession(checker.laterResults, key, history, read.Timestamp, row) {
+		kind = KindStaleSessionRead
 	}
 	if kind != "" {
 		if read.isPrecondition {

@@ -13,13 +13,13 @@ import (
 
 func init() { registerCommand(groupOps, newRoleCommand) }
 
-var permissionNames = []string{"read", "write", "range-delete", "allow-large", "hold", "seal", "read-held"}
+var permissionNames = []string{"read", "write", "range-delete", "allow-large", "hold", "seal", "read-held", "session-read"}
 
 // getPermissionSpans returns the field of role that holds the named permission, or nil.
 func getPermissionSpans(role *pb.Role, permission string) *[]*pb.Span {
 	return map[string]*[]*pb.Span{
 		"read": &role.ReadSpans, "write": &role.WriteSpans, "range-delete": &role.RangeDeleteSpans, "allow-large": &role.AllowLargeSpans,
-		"hold": &role.HoldSpans, "seal": &role.SealSpans, "read-held": &role.ReadHeldSpans,
+		"hold": &role.HoldSpans, "seal": &role.SealSpans, "read-held": &role.ReadHeldSpans, "session-read": &role.SessionReadSpans,
 	}[permission]
 }
 
@@ -30,10 +30,12 @@ func newRoleCommand(app *app) *cobra.Command {
 		Long: `Control what each client certificate may do. Roles apply only to a cluster that uses TLS.
 
 The role "admin" may do anything, and "monitor" may read status and metrics. Other roles hold the
-permissions read, write, range-delete, allow-large, hold, seal and read-held on spans.
+permissions read, write, range-delete, allow-large, hold, seal, read-held and session-read on spans.
+Only the user admin has session-read without a grant.
 
 revoke, unassign and delete succeed once no node can still serve a request that the change forbids.
-If a shard does not confirm that, they name it and fail. The change stays; "role wait" waits again.`,
+If a shard does not confirm that, they name it and fail. The change stays; "role wait" waits again.
+Taking read or session-read from a user who has session-read also needs every node that is not destroyed.`,
 		Example: `  tidemark role grant chat read,write --prefix messages/
   tidemark role assign chat chat-service`,
 	}
@@ -71,7 +73,7 @@ func newGrantCommand(app *app, name, summary string, action pb.ChangeRoleRequest
 	flags := spanFlags{requiresSeparator: action == pb.ChangeRoleRequest_ACTION_ADD}
 	command := &cobra.Command{
 		Use: name + " ROLE PERMISSIONS SPAN...", Short: summary, Args: cobra.ExactArgs(2),
-		Long: summary + ".\n\nPERMISSIONS is a comma-separated list of read, write, range-delete, allow-large, hold, seal and read-held.\n\n" +
+		Long: summary + ".\n\nPERMISSIONS is a comma-separated list of read, write, range-delete, allow-large, hold, seal, read-held and session-read.\n\n" +
 			spanHelp,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			spans, err := flags.getSpans(app)
@@ -82,7 +84,7 @@ func newGrantCommand(app *app, name, summary string, action pb.ChangeRoleRequest
 			for permission := range strings.SplitSeq(arguments[1], ",") {
 				field := getPermissionSpans(role, permission)
 				if field == nil {
-					return newInputError("permission is %q, expected read, write, range-delete, allow-large, hold, seal or read-held", permission)
+					return newInputError("permission is %q, expected one of %s", permission, strings.Join(permissionNames, ", "))
 				}
 				for _, span := range spans {
 					*field = append(*field, pb.NewSpan(span))

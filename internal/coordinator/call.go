@@ -115,6 +115,8 @@ type shardCall struct {
 	// replicaNode is the only node that may serve the call, or zero.
 	replicaNode identity.NodeID
 	isWrite     bool
+	// session is that of a session read, or nil.
+	session *pb.SessionRead
 	// done gets the successful response, or one with the final error.
 	done func(*coordinatorpb.ShardResponse)
 

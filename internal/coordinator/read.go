@@ -121,10 +121,11 @@ func (job *job) serveRead(request *pb.Request, retryCount int, respond Responder
 func (job *job) serveGet(get *pb.GetRequest, respond Responder) {
 	readAt := func(readTimestamp uint64) {
 		buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
-			return &coordinatorpb.ShardRequest{Request: &pb.Request{Direct: true, Get: &pb.GetRequest{Key: get.Key, ReadTimestamp: readTimestamp}}}
+			forwarded := &pb.GetRequest{Key: get.Key, ReadTimestamp: readTimestamp, Session: get.Session}
+			return &coordinatorpb.ShardRequest{Request: &pb.Request{Direct: true, Get: forwarded}}
 		}
 		call := job.newKeyCall(get.Key, buildRequest, func(response *coordinatorpb.ShardResponse) { respond(convertResponse(response)) })
-		call.replicaNode = identity.NodeID(get.ReplicaNodeId)
+		call.replicaNode, call.session = identity.NodeID(get.ReplicaNodeId), get.Session
 		call.start()
 	}
 	if get.ReadTimestamp == 0 && get.ReplicaNodeId != 0 {
@@ -168,8 +169,13 @@ func (scan *pageScan) getRemainingLimit() uint32 {
 func (scan *pageScan) readShard() {
 	job, request := scan.job, scan.request
 	var requested keyspan.Span
+	var session *pb.SessionRead
+	if scan.readTimestamp == 0 {
+		session = request.Session
+	}
 	call := &shardCall{
 		job:         job,
+		session:     session,
 		replicaNode: identity.NodeID(request.ReplicaNodeId),
 		findSegment: func() routing.Segment { return job.getRoutes().FindEdge(scan.remaining, request.Reverse) },
 		buildRequest: func(segment routing.Segment) *coordinatorpb.ShardRequest {
@@ -180,7 +186,7 @@ func (scan *pageScan) readShard() {
 			}
 			return &coordinatorpb.ShardRequest{Key: requested.Start, End: requested.End, Request: &pb.Request{Direct: true, Scan: &pb.ScanRequest{
 				Span: pb.NewSpan(requested), ReadTimestamp: getShardTimestamp(scan.polledShards, scan.readTimestamp, requested), Limit: scan.getRemainingLimit(),
-				Reverse: request.Reverse, WrittenAfter: request.WrittenAfter, KeysOnly: request.KeysOnly, CountOnly: request.CountOnly,
+				Reverse: request.Reverse, WrittenAfter: request.WrittenAfter, KeysOnly: request.KeysOnly, CountOnly: request.CountOnly, Session: session,
 			}}}
 		},
 		done: func(response *coordinatorpb.ShardResponse) {

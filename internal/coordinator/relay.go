@@ -52,6 +52,11 @@ func (call *shardCall) selectNode(route *pb.Route) (node, relayedLeader identity
 	if call.replicaNode != 0 {
 		return call.replicaNode, 0
 	}
+	if call.session != nil && call.retry.GetLastFailure() == nil &&
+		coordinator.options.Store.IsReadyForSessionRead(route.GetShard().GetShardID(), call.session) {
+		call.retry.PreferLeader()
+		return coordinator.options.NodeID, 0
+	}
 	if relay := coordinator.SelectOutsideRelay(route); relay != 0 {
 		return relay, identity.NodeID(route.LeaderNodeId)
 	}

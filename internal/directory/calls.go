@@ -188,6 +188,8 @@ func (directory *Directory) handleAgentRequest(_ identity.NodeID, request *direc
 		directory.handleVersionRequest(request, respondWithError)
 	case request.SaveRecords:
 		directory.saveCurrentRecords(respondWithError)
+	case request.SyncSetting != "":
+		directory.SyncSetting(request.SyncSetting, respondWithError)
 	case request.Drain != nil:
 		directory.handleDrain(request.Drain, respondWithError)
 	default:

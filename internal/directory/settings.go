@@ -40,6 +40,24 @@ func (directory *Directory) SyncSetting(name string, done func(*pb.Error)) {
 	})
 }
 
+// SyncSettingOnAllNodes is SyncSetting on each node that may hold a row. A decommissioned node is one until it has reported its erasure.
+// A node that joins later is not asked.
+func (directory *Directory) SyncSettingOnAllNodes(name string, done func(*pb.Error)) {
+	directory.SyncRecords(func(failure *pb.Error) {
+		if failure != nil {
+			done(failure)
+			return
+		}
+		var nodeIDs []uint32
+		for _, node := range directory.catalog.GetNodeIDs() {
+			if record := directory.GetNode(node); !record.GetIsErased() && record.GetState() != pb.NodeState_NODE_STATE_DESTROYED {
+				nodeIDs = append(nodeIDs, uint32(node))
+			}
+		}
+		directory.callAgents(nodeIDs, func() *directorypb.AgentRequest { return &directorypb.AgentRequest{SyncSetting: name} }, done)
+	})
+}
+
 // UpdateSetting is ChangeSetting for an update that no user has requested.
 func (directory *Directory) UpdateSetting(name string, update func(old []byte) ([]byte, *pb.Error), done func(*pb.Error)) {
 	directory.ChangeSetting(name, "", nil, update, done)

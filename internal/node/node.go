@@ -105,6 +105,7 @@ type Node struct {
 	Endpoint    *rpc.Endpoint
 	// Routes has the data shards, and SystemRoutes the system shards.
 	Routes, SystemRoutes *routing.Cache
+	clusterID            identity.ClusterID
 	recovery             recovery.NodeState
 	// serveAdmittedFunc is bound once, to avoid an allocation for each request.
 	serveAdmittedFunc func(*pb.Request, store.Responder)
@@ -121,6 +122,7 @@ func Start(config Config) (*Node, error) {
 	nodeID := config.Identity.NodeID
 	config.Recovery.Owner = cmp.Or(config.Recovery.Owner, identity.Owner{ClusterID: config.Identity.ClusterID, NodeID: nodeID})
 	node := &Node{Loop: config.Loop, recovery: config.Recovery, Routes: routing.NewCache(), SystemRoutes: routing.NewCache()}
+	node.clusterID = config.Identity.ClusterID
 	node.Liveness = liveness.New(liveness.Options{
 		NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Clock: config.Clock, Logger: config.Logger,
 		GetSyncDelay: func() time.Duration { return node.Store.Disk.GetSyncDelay() },
@@ -247,7 +249,10 @@ func (node *Node) serveAdmitted(request *pb.Request, respond store.Responder) {
 }
 
 func (node *Node) serveRequest(request *pb.Request, respond store.Responder) {
-	switch {
+	switch sessionClusterID := identity.ClusterID(request.GetSession().GetClusterId()); {
+	case sessionClusterID != 0 && sessionClusterID != node.clusterID:
+		respond(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
+			"session.cluster_id is %d, but this is cluster %d, which may lack what the session has received", sessionClusterID, node.clusterID)})
 	case request.GetRoute != nil:
 		respond(&pb.Response{GetRoute: node.Coordinator.AnswerProbe(request.GetRoute.Key, false)})
 	case request.Direct:

@@ -189,6 +189,7 @@ func (replica *Replica) observeLeaderMessage(message *Message) (isAccepted bool)
 		return false
 	}
 	replica.election.rank = message.rank
+	replica.reads.contact = leaderContact{hasMessage: true, messageTime: replica.host.Loop.GetCycleTime()}
 	replica.lag.observeLeaderCommit(message.Raft.CommitIndex)
 	replica.fence.recordLeaderFloor(message.Raft.Term, message.Floor)
 	// A leader that can send but not receive, or whose messages are queued, would interrupt each election of its successor.

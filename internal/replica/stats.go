@@ -6,6 +6,8 @@ type Stats struct {
 	BacklogPauses uint64
 	// Hedges counts the times that a late peer made the leaders ask other followers.
 	Hedges uint64
+	// SessionReads is the part of Reads that needed no leader.
+	SessionReads uint64
 
 	ProposedEntries, ProposedCommands, AppliedEntries, Reads, RefusedRequests uint64
 	Campaigns, ElectionsWon, RecoveryElections, LeaderTransfers               uint64

@@ -25,8 +25,8 @@ var levelRequirements = map[Level]string{
 
 // rights is the union of one user's roles.
 type rights struct {
-	level                                                      Level
-	read, write, rangeDelete, allowLarge, hold, seal, readHeld spanUnion
+	level                                                                   Level
+	read, write, rangeDelete, allowLarge, hold, seal, readHeld, sessionRead spanUnion
 	// visible holds the keys whose routes the user needs.
 	visible spanUnion
 }
@@ -36,7 +36,7 @@ func addRole(role *pb.Role, users ...*rights) {
 	visible := slices.Concat(role.ReadSpans, role.WriteSpans, role.RangeDeleteSpans, role.SealSpans)
 	for index, spans := range [...][]*pb.Span{
 		role.ReadSpans, role.WriteSpans, role.RangeDeleteSpans, role.AllowLargeSpans, role.HoldSpans, role.SealSpans, role.ReadHeldSpans,
-		visible,
+		role.SessionReadSpans, visible,
 	} {
 		if len(spans) == 0 {
 			continue
@@ -44,7 +44,7 @@ func addRole(role *pb.Role, users ...*rights) {
 		set := newSpanSet(spans)
 		for _, user := range users {
 			union := [...]*spanUnion{
-				&user.read, &user.write, &user.rangeDelete, &user.allowLarge, &user.hold, &user.seal, &user.readHeld, &user.visible,
+				&user.read, &user.write, &user.rangeDelete, &user.allowLarge, &user.hold, &user.seal, &user.readHeld, &user.sessionRead, &user.visible,
 			}[index]
 			*union = append(*union, set)
 		}
@@ -109,6 +109,11 @@ func (policy *Policy) AuthorizeLevel(user string, required Level, operation stri
 // AuthorizeRequest returns PERMISSION_DENIED unless user may do all of the valid request.
 func (policy *Policy) AuthorizeRequest(user string, request *pb.Request) *pb.Error {
 	granted := policy.users[user]
+	if request.GetSession() != nil && !IsReserved(user) { // AdminRole lacks the permission, so that its removal needs no particular node.
+		if span := ListReadSpans(request)[0]; !granted.sessionRead.containsSpan(span) {
+			return newSpanDenial(user, "session-read", span)
+		}
+	}
 	if granted.level >= LevelAdmin {
 		return nil
 	}

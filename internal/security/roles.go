@@ -20,10 +20,10 @@ const (
 // RolesSetting names the replicated setting that holds the encoded pb.RoleList.
 const RolesSetting = "roles"
 
-func getSpanLists(role *pb.Role) [7]*[]*pb.Span {
+func getSpanLists(role *pb.Role) [8]*[]*pb.Span {
 	return [...]*[]*pb.Span{
 		&role.ReadSpans, &role.WriteSpans, &role.RangeDeleteSpans, &role.AllowLargeSpans, &role.HoldSpans, &role.SealSpans,
-		&role.ReadHeldSpans,
+		&role.ReadHeldSpans, &role.SessionReadSpans,
 	}
 }
 
@@ -44,6 +44,9 @@ func ApplyChange(list *pb.RoleList, change *pb.ChangeRoleRequest) error {
 			return fmt.Errorf("role %q does not exist; granting a permission creates a role", name)
 		}
 		list.Roles = slices.Insert(list.Roles, index, &pb.Role{Name: name})
+	}
+	if revokesSessionReads(list, list.Roles[index], change) {
+		countSessionRevocation(list)
 	}
 	if change.Action == pb.ChangeRoleRequest_ACTION_DELETE {
 		list.Roles = slices.Delete(list.Roles, index, index+1)

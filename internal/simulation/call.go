@@ -9,6 +9,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/session"
 )
 
 // call is one request with its retries.
@@ -19,7 +20,9 @@ type call struct {
 	retry    routing.Call
 	// ownsID is set if the client's sequencer has issued the write's request ID.
 	ownsID bool
-	done   func(*pb.Response)
+	// token is that of the client's session at the start of the call, or nil.
+	token *session.Token
+	done  func(*pb.Response)
 }
 
 func (client *client) newCall(request *pb.Request, deadline time.Duration, done func(*pb.Response)) *call {
@@ -33,7 +36,7 @@ func (client *client) newCall(request *pb.Request, deadline time.Duration, done 
 		span.Start = request.GetTimestamp.Spans[0].Start
 	}
 	return &call{
-		client: client, request: request, deadline: deadline,
+		client: client, request: request, deadline: deadline, token: client.session.token,
 		retry: routing.MakeCall(request, span), done: done,
 	}
 }
@@ -94,7 +97,10 @@ func (call *call) makeAttempt() {
 	}
 	// The Go client asks both the leader and a follower for a cutoff.
 	findSegment := func() routing.Segment { return call.retry.FindSegment(client.routes) }
-	node, isDirect := call.retry.SelectTarget(findSegment(), client)
+	node, isDirect := call.selectSessionTarget(findSegment()), true
+	if node == 0 {
+		node, isDirect = call.retry.SelectTarget(findSegment(), client)
+	}
 	if node == 0 {
 		cluster.world.Schedule(time.Microsecond, func() { call.handleFailure(routing.NewNoNodeError(call.retry.GetRoute())) })
 		return
@@ -113,6 +119,9 @@ func (call *call) makeAttempt() {
 }
 
 func (call *call) handleResponse(response *pb.Response) {
+	if call.token != nil {
+		call.token.ObserveResponse(call.request, response)
+	}
 	if failure := call.retry.ReadResponse(response); failure != nil {
 		call.client.routes.UpdateAll(failure.Routes)
 		call.handleFailure(failure)

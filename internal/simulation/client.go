@@ -17,6 +17,8 @@ type client struct {
 	id      uint64
 	// user is nil for a client that may do anything.
 	user *user
+	// session is zero for a client without one.
+	session clientSession
 	// isDirect makes it choose nodes as the Go client does. Otherwise it uses any node's coordinator.
 	isDirect                bool
 	timeout, attemptTimeout time.Duration
@@ -59,6 +61,9 @@ func (client *client) followSuccessor() {
 		client.plan, client.routes = plan, routing.NewCache()
 		for _, planned := range plan.ListDataShards() {
 			client.routes.Update(&pb.Route{Shard: planned.Shard})
+		}
+		if client.session.token != nil {
+			client.startSession()
 		}
 	}
 }

@@ -23,6 +23,8 @@ type consumer struct {
 	cluster *cluster
 	span    *pb.Span
 	rows    *checker.FeedCopy
+	// reader reads the keys of some changes in a session.
+	reader *client
 	// resolved is the timestamp of rows.
 	resolved uint64
 	// clusterID is the cluster that has resolved it, or zero.
@@ -85,7 +87,9 @@ func (consumer *consumer) scanSpan() {
 			return
 		}
 		consumer.rows = checker.NewFeedCopy(cluster.history.joinCounters(cluster.history.reads[len(cluster.history.reads)-1]))
-		consumer.clusterID = scannedClusterID
+		consumer.clusterID, consumer.reader = scannedClusterID, cluster.newClient(true, time.Second)
+		consumer.reader.followSuccessor()
+		consumer.reader.startSession()
 		consumer.openStream()
 	})
 }
@@ -159,6 +163,9 @@ func (consumer *consumer) applyResponse(sent feed.Response) error {
 			converted.Span = convertSpan(change.Span)
 		}
 		err = cmp.Or(err, consumer.rows.AddChange(converted))
+		if consumer.reader.session.token.GetClusterID() == consumer.clusterID {
+			consumer.reader.observeChange(change)
+		}
 	}
 	if cluster := consumer.cluster; response.ResolvedTimestamp != 0 {
 		err = cmp.Or(err, consumer.rows.ApplyChanges(response.ResolvedTimestamp))

@@ -16,6 +16,9 @@ type history struct {
 	reads       []checker.Read
 	sealChanges []*checker.SealChange
 	loads       []*checker.Load
+	// sessionCount is the ID of the last session.
+	sessionCount   checker.SessionID
+	sessionResults []checker.SessionResult
 	// addCounts has the number of adds of each counter.
 	addCounts map[string]int
 	// counterValues has those that feeds have sent.
@@ -45,7 +48,7 @@ func newHistory() history {
 }
 
 func (history *history) export() checker.History {
-	exported := checker.History{Reads: history.reads, ShardStarts: history.shardStarts}
+	exported := checker.History{Reads: history.reads, ShardStarts: history.shardStarts, SessionResults: history.sessionResults}
 	for _, write := range history.writes {
 		exported.Writes = append(exported.Writes, *write)
 	}
@@ -102,7 +105,7 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 		record.Precondition = &checker.Precondition{Key: string(precondition.Key), Timestamp: precondition.IfTimestamp}
 	}
 	history.recordExtension(record, write)
-	record.AfterTimestamp = write.AfterTimestamp
+	record.AfterTimestamp, record.SessionID = write.AfterTimestamp, client.session.id
 	record.SealsSpans, record.SealName = write.Purge.GetSeal(), write.Purge.GetName()
 	history.writes = append(history.writes, record)
 	history.activeCount++
@@ -183,14 +186,14 @@ func convertRow(row *pb.Row) checker.Row {
 // runRead makes and records one get, or every page of one scan. done gets the first error, or nil.
 func (client *client) runRead(request *pb.Request, done func(*pb.Error)) {
 	cluster, history := client.cluster, &client.cluster.history
-	record := checker.Read{StartTime: cluster.getTime()}
+	record := checker.Read{StartTime: cluster.getTime(), SessionID: client.session.id, IsSessionRead: request.GetSession() != nil}
 	if get, scan := request.Get, request.Scan; get != nil {
 		record.Span, record.Timestamp, record.Replica = checker.NewKeySpan(string(get.Key)), get.ReadTimestamp, get.ReplicaNodeId
 	} else {
 		record.Span, record.Timestamp, record.Replica = convertSpan(scan.Span), scan.ReadTimestamp, scan.ReplicaNodeId
-		record.IsReverse, record.IsStrict = scan.Reverse, scan.ReadTimestamp == 0
+		record.IsReverse, record.IsStrict = scan.Reverse, scan.ReadTimestamp == 0 && !record.IsSessionRead
 	}
-	record.IsLatest = record.Timestamp == 0
+	record.IsLatest = record.Timestamp == 0 && !record.IsSessionRead
 	history.activeCount++
 	deadline := cluster.getTime() + client.timeout
 	var handlePage func(*pb.Response)
@@ -200,7 +203,7 @@ func (client *client) runRead(request *pb.Request, done func(*pb.Error)) {
 				cluster.reportFailure("read of %v: %v", record.Span, err)
 			}
 			if remaining := response.Scan.GetRemainingSpan(); remaining != nil {
-				request.Scan.Span, request.Scan.ReadTimestamp = remaining, record.Timestamp
+				request.Scan.Span, request.Scan.ReadTimestamp, request.Scan.Session = remaining, record.Timestamp, nil
 				client.startCall(request, deadline, handlePage)
 				return
 			}

@@ -20,6 +20,7 @@ const (
 func (cluster *cluster) startLoad() {
 	for index := range clientCount {
 		cluster.clients = append(cluster.clients, cluster.newClient(index%2 == 0, drawDuration(cluster.random, 100*time.Millisecond, 2*time.Second)))
+		cluster.clients[index].startSession()
 		if cluster.requestLifetime != 0 {
 			cluster.clients[index].clockOffset = cluster.requestLifetime - shard.RequestLifetime
 		}
@@ -70,6 +71,11 @@ func (cluster *cluster) startRandomCall() {
 	if cluster.random.IntN(10) == 0 {
 		client.runMultiRead(cluster.drawMultiGet())
 	}
+	if draw := cluster.random.IntN(40); draw == 0 {
+		client.readReceiptInSession()
+	} else if draw < 5 {
+		client.runSessionRead(cluster.drawKey())
+	}
 	if cluster.random.IntN(5) < 2 {
 		client.runRead(cluster.drawRead(), func(failure *pb.Error) {
 			if failure == nil && cluster.isFaultPhase() {
@@ -86,6 +92,7 @@ func (cluster *cluster) startRandomCall() {
 		write.AfterTimestamp = cluster.history.highestTimestamp
 	}
 	client.runWrite(write, source, func(failure *pb.Error) {
+		client.followWriteInSession(write, failure)
 		// A call right after an acknowledgement tests the guarantees that follow from it.
 		if failure == nil && len(write.Mutations) > 0 && cluster.isFaultPhase() {
 			// The checker orders two calls only if one ends strictly before the other starts.

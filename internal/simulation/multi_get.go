@@ -39,6 +39,7 @@ func (client *client) runMultiRead(request *pb.MultiGetRequest) {
 func (client *client) runMultiGet(request *pb.MultiGetRequest) {
 	cluster, history := client.cluster, &client.cluster.history
 	whole := checker.Read{StartTime: cluster.getTime(), Timestamp: request.ReadTimestamp, IsLatest: request.ReadTimestamp == 0}
+	whole.SessionID = client.session.id
 	history.activeCount++
 	client.startCall(&pb.Request{MultiGet: request}, cluster.getTime()+client.timeout, func(response *pb.Response) {
 		history.activeCount--

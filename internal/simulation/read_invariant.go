@@ -48,7 +48,7 @@ func (cluster *cluster) recordVerifiedReplicas(replicas []*replica.Replica) {
 // the get arrived, and answered a message that left after it arrived. The check knows no message type.
 func (cluster *cluster) serveRequest(target *machine, request *pb.Request, respond func(*pb.Response)) {
 	server, network, node, arrivalEvent := target.node, target.transport, target.id, cluster.world.GetEventCount()
-	if get := request.Get; get == nil || !request.Direct || get.ReadTimestamp != 0 || get.ReplicaNodeId != 0 {
+	if get := request.Get; get == nil || !request.Direct || get.ReadTimestamp != 0 || get.ReplicaNodeId != 0 || get.Session != nil {
 		server.Serve(request, respond)
 		return
 	}

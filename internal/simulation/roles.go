@@ -14,6 +14,8 @@ import (
 type user struct {
 	name   string
 	values map[checker.ValueHash]bool
+	// usesSession adds the permission session-read, whose revocation needs every node.
+	usesSession bool
 	// isRevoked is set once the revocation has succeeded, and lastTimestamp is that of a later scan, or zero.
 	isRevoked     bool
 	lastTimestamp uint64
@@ -48,6 +50,7 @@ func (cluster *cluster) addUser() {
 		return
 	}
 	added := &user{name: fmt.Sprint("user-", len(cluster.users)), values: map[checker.ValueHash]bool{}}
+	added.usesSession = cluster.random.IntN(2) == 0
 	cluster.users = append(cluster.users, added)
 	cluster.callGate(added.grantRole, func(hasSucceeded bool) {
 		if !hasSucceeded { // The grant may still apply at any time, so the user is not used.
@@ -56,6 +59,7 @@ func (cluster *cluster) addUser() {
 		}
 		client := cluster.newClient(cluster.random.IntN(2) == 0, drawDuration(cluster.random, 100*time.Millisecond, 2*time.Second))
 		client.user = added
+		client.startSession()
 		cluster.scheduleUserCalls(client, 10)
 		cluster.world.Schedule(drawDuration(cluster.random, 10*time.Millisecond, 300*time.Millisecond), func() { cluster.revokeUser(added) })
 	})
@@ -66,6 +70,9 @@ func (user *user) grantRole(gate *access.Gate, done func(*pb.Error)) {
 	role := &pb.Role{
 		Name: user.name, Users: []string{user.name},
 		ReadSpans: spans, WriteSpans: spans, RangeDeleteSpans: spans, SealSpans: spans, HoldSpans: spans,
+	}
+	if user.usesSession {
+		role.SessionReadSpans = spans
 	}
 	change := &pb.ChangeRoleRequest{Action: pb.ChangeRoleRequest_ACTION_ADD, Role: role}
 	gate.StoreChange("", change, func(_ *pb.RoleList, failure *pb.Error) { done(failure) })
@@ -95,6 +102,8 @@ func (cluster *cluster) scheduleUserCalls(client *client, lateCallCount int) {
 	cluster.world.Schedule(drawInterval(cluster.random, interval), func() { cluster.scheduleUserCalls(client, lateCallCount) })
 	switch {
 	case cluster.history.activeCount >= maxActiveCount:
+	case client.user.usesSession && cluster.random.IntN(2) == 0:
+		client.runSessionRead(nil)
 	case cluster.random.IntN(4) == 0:
 		client.runRead(cluster.drawRead(), func(*pb.Error) {})
 	default:
@@ -120,6 +129,7 @@ func (cluster *cluster) revokeUser(revoked *user) {
 func (cluster *cluster) recordRevocation(revoked *user) {
 	cluster.printEvent("ACTION %s is revoked", revoked.name)
 	cluster.counts["revocations that succeeded"]++
+	cluster.counts["revocations of session reads that succeeded"] += countIf(revoked.usesSession)
 	revoked.isRevoked = true
 	administrator := cluster.newClient(false, time.Second)
 	administrator.startCall(newFullScan(0), cluster.getTime()+administrator.timeout, func(response *pb.Response) {

@@ -13,7 +13,7 @@ import (
 )
 
 // Serve makes one attempt of a validated write or read on the local replica that holds its key. The keys of a multi-get
-// are sorted and distinct. A read with a timestamp uses any replica; the others need the leader. respond runs on the
+// are sorted and distinct. A read with a timestamp or a session uses any replica; the others need the leader. respond runs on the
 // loop for a write, and on any goroutine for a read.
 func (store *Store) Serve(request *pb.Request, respond Responder) {
 	store.ServeGuarded(request, nil, respond)
@@ -90,6 +90,10 @@ func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request
 	if request.Write != nil {
 		parameter, timestamp = "cutoff", hlc.Timestamp(request.Write.Cutoff)
 	}
+	session := request.GetSession()
+	if session != nil {
+		parameter, timestamp = "session.min_timestamp", hlc.Timestamp(session.MinTimestamp)
+	}
 	respondToRead := respond
 	if guard != nil && failure == nil && request.Write == nil {
 		respondToRead = guardRead(guard, target.GetMachine(), respond)
@@ -101,7 +105,9 @@ func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request
 	case request.Write != nil && !store.Timestamps.IsAfterTimestampAllowed(target, hlc.Timestamp(request.Write.AfterTimestamp)):
 		store.serveAfterPoll(id, "after_timestamp", hlc.Timestamp(request.Write.AfterTimestamp), request, guard, respond)
 	case request.Write != nil:
-		target.WriteGuarded(request.Write, guard, respond)
+		target.WriteGuarded(request.Write, guard, addPreconditionTimestamp(target, request.Write, respond))
+	case session != nil && local.span.ContainsSpan(getSessionSpan(request)):
+		target.ReadInSession(request, getSessionSpan(request), timestamp, respondToRead)
 	case request.Get != nil:
 		target.Read(request, keyspan.FromKey(request.Get.Key), hlc.Timestamp(request.Get.ReadTimestamp), respondToRead)
 	case request.MultiGet != nil && local.span.ContainsSpan(shard.GetKeyHull(request.MultiGet.Keys)):

@@ -96,6 +96,10 @@ var GatedFields = map[string]Gate{
 
 	"tidemark.directory.v1.ClusterRecord.leveled_spans": StoredReceiptStates,
 
+	"tidemark.v1.Role.session_read_spans":                     SessionReads,
+	"tidemark.v1.RoleList.session_revocation_count":           SessionReads,
+	"tidemark.v1.RoleList.confirmed_session_revocation_count": SessionReads,
+
 	"tidemark.shard.v1.RemovedBound.is_recorded":     BoundPrefixes,
 	"tidemark.shard.v1.MergeStep.KIND_MARK_BOUNDARY": BoundPrefixes,
 

@@ -16,6 +16,8 @@ const (
 	EncryptedBackups Gate = 7
 	// LeaderZones keeps the leaderships in the zones that a setting names.
 	LeaderZones Gate = 7
+	// SessionReads lets a role have the session-read permission, and any verified replica answer such a read.
+	SessionReads Gate = 7
 	// UndoHolds lets the owner of an undo's hold read the timestamps that were within the history at its creation.
 	UndoHolds Gate = 7
 	// StoredReceiptStates lets receipts store the states for which the directory kept watermarks with spans.

@@ -50,7 +50,20 @@ func (database *ClusterDatabase) AddClient(clusterClient *client.Client) {
 	database.clients = append(database.clients, clusterClient)
 }
 
-func (database *ClusterDatabase) drawClient() *client.Client {
+// clientKey is the context key of the client of a session.
+type clientKey struct{}
+
+// StartSession implements SessionDatabase.
+func (database *ClusterDatabase) StartSession(ctx context.Context) context.Context {
+	owner := database.selectClient(ctx)
+	return owner.NewSession().BindContext(context.WithValue(ctx, clientKey{}, owner))
+}
+
+// selectClient returns the client of the session of ctx, or else a random one.
+func (database *ClusterDatabase) selectClient(ctx context.Context) *client.Client {
+	if owner, hasSession := ctx.Value(clientKey{}).(*client.Client); hasSession {
+		return owner
+	}
 	return database.clients[rand.IntN(len(database.clients))]
 }
 
@@ -82,26 +95,26 @@ func (database *ClusterDatabase) StartWrite(ctx context.Context, write *Write, d
 	if write.IncrementedKey != nil {
 		batch.Add(write.IncrementedKey, 1)
 	}
-	database.drawClient().WriteAsync(ctx, batch, done)
+	database.selectClient(ctx).WriteAsync(ctx, batch, done)
 	batch.Reset()
 	database.batches.Put(batch)
 }
 
 // StartGet implements Database.
 func (database *ClusterDatabase) StartGet(ctx context.Context, key []byte, options client.ReadOptions, done func(client.GetResult, error)) {
-	database.drawClient().GetAsync(ctx, key, options, done)
+	database.selectClient(ctx).GetAsync(ctx, key, options, done)
 }
 
 // StartScan implements Database.
 func (database *ClusterDatabase) StartScan(ctx context.Context, span client.Span, options client.ScanOptions, done func(client.Page, error)) {
-	database.drawClient().ScanPageAsync(ctx, span, options, done)
+	database.selectClient(ctx).ScanPageAsync(ctx, span, options, done)
 }
 
 // ListReplicas implements Database. It returns the voters, from routes that may be outdated.
 func (database *ClusterDatabase) ListReplicas(ctx context.Context, span client.Span) []uint32 {
 	database.routeMutex.Lock()
 	if time.Since(database.routeTime) > maxRouteAge+time.Duration(len(database.routes))*routeAgePerShard {
-		if response, err := database.drawClient().GetRoutes(ctx); err == nil {
+		if response, err := database.selectClient(ctx).GetRoutes(ctx); err == nil {
 			database.routes, database.routeTime = response.Routes, time.Now()
 		}
 	}

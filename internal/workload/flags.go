@@ -27,6 +27,7 @@ func (config *Config) AddTrafficFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&config.GetShare, "get-share", 0, "the share of reads that get one message instead of a page")
 	flags.IntVar(&config.PageRowCount, "page-rows", config.PageRowCount, "the row limit of a page")
 	flags.Float64Var(&config.OlderPageShare, "older-page-share", 0, "the share of pages that continue backwards through a channel")
+	flags.IntVar(&config.SessionCount, "sessions", 0, "divide the calls among this many sessions, and make session reads (default: latest reads)")
 
 	flags.BoolVar(&config.HasOneRowCalls, "one-row-calls", false, "write each message without an index row or a cross-shard row")
 	flags.Float64Var(&config.CrossShardShare, "cross-shard-share", config.CrossShardShare,

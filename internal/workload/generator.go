@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/checker"
 )
 
 // operation is a type of call.
@@ -74,6 +75,8 @@ func (mix *operationMix) drawOperation(random *rand.Rand) operation {
 type request struct {
 	operation operation
 	tenant    *tenant
+	// sessionID is zero without Shape.SessionCount.
+	sessionID checker.SessionID
 	// distantTenant is set if the last mutation is in another tenant.
 	distantTenant *tenant
 	// channel and sequence identify the message of operationMessage. operationRead also sets channel.
@@ -117,6 +120,7 @@ func (generator *generator) generateRequest() *request {
 	generator.request = request{
 		operation: generator.mix.drawOperation(generator.random),
 		tenant:    generator.population.getTenant(target),
+		sessionID: generator.drawSession(target),
 		write:     Write{Mutations: generator.request.write.Mutations[:0], AbsentKeys: generator.request.write.AbsentKeys[:0]},
 	}
 	generator.nextWriteID += generator.stride

@@ -35,14 +35,17 @@ func (generator *generator) generateRead(target *channel) {
 func (call *call) sendRead(request *request) {
 	runner := call.stream.runner
 	call.readType = request.readType
-	options := client.ScanOptions{Limit: runner.config.PageRowCount, Reverse: true, BorrowsRows: true}
+	options := client.ScanOptions{Limit: runner.config.PageRowCount, Reverse: true, BorrowsRows: true, UsesSession: request.sessionID != 0}
 	if !runner.recorder.shedRead(request.tenant) {
 		call.recorded = runner.recorder.beginRead(request.tenant, request.readSpan, options)
 	}
-	if request.readType == readKey {
-		runner.database.StartGet(runner.callContext, request.readSpan.Start, client.ReadOptions{}, call.onGet)
+	if call.recorded.read != nil {
+		call.recorded.read.SessionID = request.sessionID
+	}
+	if ctx := runner.contexts[request.sessionID]; request.readType == readKey {
+		runner.database.StartGet(ctx, request.readSpan.Start, client.ReadOptions{UsesSession: options.UsesSession}, call.onGet)
 	} else {
-		runner.database.StartScan(runner.callContext, request.readSpan, options, call.onScan)
+		runner.database.StartScan(ctx, request.readSpan, options, call.onScan)
 	}
 }
 

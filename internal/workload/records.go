@@ -40,7 +40,7 @@ func (output *encoder) appendWrite(write *checker.Write) {
 	output.appendFlag(true)
 	output.appendNumbers(uint64(write.StartTime), uint64(write.EndTime), write.Cutoff, write.Commit, uint64(write.Outcome))
 	output.appendFlag(write.HasDefaultCutoff)
-	output.appendNumbers(uint64(write.CutoffTime))
+	output.appendNumbers(uint64(write.CutoffTime), uint64(write.SessionID))
 	output.appendNumbers(uint64(len(write.Mutations)), uint64(len(write.RangeDeletes)))
 	for _, mutation := range write.Mutations {
 		appendKey(output, mutation.Key)
@@ -62,6 +62,8 @@ func (output *encoder) appendRead(read *checker.Read, rows []client.Row, firstWr
 	output.appendNumbers(uint64(read.StartTime), uint64(read.EndTime), read.Timestamp, uint64(read.Limit), uint64(read.Replica))
 	output.appendFlag(read.IsReverse)
 	output.appendFlag(read.IsLatest)
+	output.appendFlag(read.IsSessionRead)
+	output.appendNumbers(uint64(read.SessionID))
 	output.appendSpan(read.Span)
 	output.appendNumbers(uint64(len(rows)))
 	var firstValue [writeIDBytes]byte
@@ -104,6 +106,7 @@ func (input *decoder) readRecord() (*checker.Write, *checker.Read) {
 	read := &checker.Read{
 		StartTime: time.Duration(input.readNumber()), EndTime: time.Duration(input.readNumber()), Timestamp: input.readNumber(),
 		Limit: int(input.readNumber()), Replica: uint32(input.readNumber()), IsReverse: input.readFlag(), IsLatest: input.readFlag(),
+		IsSessionRead: input.readFlag(), SessionID: checker.SessionID(input.readNumber()),
 		Span: checker.Span{Start: input.readKey(), End: input.readKey()}, Rows: make([]checker.Row, input.readNumber()),
 	}
 	for index := range read.Rows {
@@ -116,8 +119,8 @@ func (input *decoder) readWrite() *checker.Write {
 	write := &checker.Write{
 		StartTime: time.Duration(input.readNumber()), EndTime: time.Duration(input.readNumber()),
 		Cutoff: input.readNumber(), Commit: input.readNumber(), Outcome: checker.Outcome(input.readNumber()), HasDefaultCutoff: input.readFlag(),
-		CutoffTime: time.Duration(input.readNumber()),
-		Mutations:  make([]checker.Mutation, input.readNumber()), RangeDeletes: make([]checker.Span, input.readNumber()),
+		CutoffTime: time.Duration(input.readNumber()), SessionID: checker.SessionID(input.readNumber()),
+		Mutations: make([]checker.Mutation, input.readNumber()), RangeDeletes: make([]checker.Span, input.readNumber()),
 	}
 	for index := range write.Mutations {
 		write.Mutations[index] = checker.Mutation{Key: input.cloneKey(), Value: checker.ValueHash(input.readNumber()), IsDelete: input.readFlag()}

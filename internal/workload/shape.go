@@ -16,6 +16,8 @@ type Shape struct {
 	PageRowCount int
 	// OlderPageShare is the share of pages that continue backwards from an earlier page of their channel.
 	OlderPageShare float64
+	// SessionCount, if positive, divides the calls among that many sessions, and makes each read a session read.
+	SessionCount int
 	// HasOneRowCalls omits a message's index row and cross-shard row.
 	HasOneRowCalls bool
 	// HasFullPosts gives each message a nonce, an author entry, an add to its channel's total, and two preconditions.
@@ -37,7 +39,7 @@ func newMessagingShape() Shape {
 }
 
 func (shape *Shape) validateShape() error {
-	const maxSkew, maxPageRowCount, maxKeyPaddingBytes, maxBurstFactor = 2, 10_000, 1000, 100
+	const maxSkew, maxPageRowCount, maxKeyPaddingBytes, maxBurstFactor, maxSessionCount = 2, 10_000, 1000, 100, 100_000
 	var burstError error
 	if shape.BurstDuration <= 0 || shape.BurstDuration > shape.BurstPeriod {
 		burstError = fmt.Errorf("burst duration is %v, expected a positive duration of at most the burst period %v",
@@ -52,6 +54,7 @@ func (shape *Shape) validateShape() error {
 		checkRange("get share", shape.GetShare, 0, 1),
 		checkRange("page row count", shape.PageRowCount, 1, maxPageRowCount),
 		checkRange("older page share", shape.OlderPageShare, 0, 1),
+		checkRange("session count", shape.SessionCount, 0, maxSessionCount),
 		checkRange("key padding", shape.KeyPaddingBytes, 0, maxKeyPaddingBytes),
 		checkRange("small range delete share", shape.SmallRangeDeleteShare, 0, 1),
 		checkRange("burst factor", shape.BurstFactor, 1, maxBurstFactor))

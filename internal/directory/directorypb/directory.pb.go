@@ -3320,6 +3320,8 @@ type AgentRequest struct {
 	PinVersion uint32 `protobuf:"varint,81,opt,name=pin_version,json=pinVersion,proto3" json:"pin_version,omitempty"`
 	// Respond once the node has received and saved the current records.
 	SaveRecords bool `protobuf:"varint,82,opt,name=save_records,json=saveRecords,proto3" json:"save_records,omitempty"`
+	// Respond once the node has the current value of this setting.
+	SyncSetting string `protobuf:"bytes,115,opt,name=sync_setting,json=syncSetting,proto3" json:"sync_setting,omitempty"`
 	// If not empty, describe the exposure to these nodes of each shard that the recipient leads.
 	Absences      []*Absence `protobuf:"bytes,70,rep,name=absences,proto3" json:"absences,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3417,6 +3419,13 @@ func (x *AgentRequest) GetSaveRecords() bool {
 		return x.SaveRecords
 	}
 	return false
+}
+
+func (x *AgentRequest) GetSyncSetting() string {
+	if x != nil {
+		return x.SyncSetting
+	}
+	return ""
 }
 
 func (x *AgentRequest) GetAbsences() []*Absence {
@@ -3921,7 +3930,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05fence\x18( \x01(\v2\x12.tidemark.v1.FenceR\x05fenceJ\x04\b\a\x10\b\"\x85\x01\n" +
 	"\x0fLeadershipOffer\x127\n" +
 	"\x06source\x18\x01 \x01(\v2\x1f.tidemark.directory.v1.PeerLoadR\x06source\x129\n" +
-	"\x06shards\x18\x02 \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06shards\"\xbc\x03\n" +
+	"\x06shards\x18\x02 \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06shards\"\xdf\x03\n" +
 	"\fAgentRequest\x12\x1f\n" +
 	"\vget_summary\x18\x01 \x01(\bR\n" +
 	"getSummary\x127\n" +
@@ -3933,7 +3942,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\rcheck_version\x18P \x01(\rR\fcheckVersion\x12\x1f\n" +
 	"\vpin_version\x18Q \x01(\rR\n" +
 	"pinVersion\x12!\n" +
-	"\fsave_records\x18R \x01(\bR\vsaveRecords\x12:\n" +
+	"\fsave_records\x18R \x01(\bR\vsaveRecords\x12!\n" +
+	"\fsync_setting\x18s \x01(\tR\vsyncSetting\x12:\n" +
 	"\babsences\x18F \x03(\v2\x1e.tidemark.directory.v1.AbsenceR\babsences\"\xf4\x01\n" +
 	"\rAgentResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12<\n" +

@@ -98,10 +98,11 @@ func (server *Server) addRoutes(ctx context.Context, response *pb.GetRoutesRespo
 
 // listAddresses returns the address of this node, and those of otherNodes that are known. It runs on the loop.
 func (server *Server) listAddresses(ownID uint32, otherNodes []identity.NodeID) []*pb.NodeAddress {
-	addresses := []*pb.NodeAddress{{NodeId: ownID, Address: server.AdvertiseAddress}}
+	getZone := func(node identity.NodeID) string { return server.Node.Directory.GetNode(node).GetZone() }
+	addresses := []*pb.NodeAddress{{NodeId: ownID, Address: server.AdvertiseAddress, Zone: getZone(identity.NodeID(ownID))}}
 	for _, node := range otherNodes {
 		if address := server.Node.Directory.GetAddress(node); address != "" {
-			addresses = append(addresses, &pb.NodeAddress{NodeId: uint32(node), Address: address})
+			addresses = append(addresses, &pb.NodeAddress{NodeId: uint32(node), Address: address, Zone: getZone(node)})
 		}
 	}
 	return addresses
@@ -169,7 +170,7 @@ func hashNodes(nodes []*pb.NodeAddress) (digest uint64) {
 	var buffer []byte
 	for _, node := range nodes {
 		buffer = append(binary.LittleEndian.AppendUint32(buffer[:0], node.NodeId), node.Address...)
-		digest += xxhash.Sum64(buffer)
+		digest += xxhash.Sum64(append(buffer, node.Zone...))
 	}
 	return digest
 }
