@@ -163,7 +163,7 @@ func (node *scriptedNode) serve(request *pb.Request) *pb.Response {
 		}
 		return &pb.Response{GetRoute: &pb.GetRouteResponse{Route: cluster.getRoutes()[0]}}
 	}
-	if request.Direct && node.id != cluster.leader {
+	if request.Direct && node.id != cluster.leader && request.GetSession() == nil {
 		cluster.followerRefusalCount++
 		return &pb.Response{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_LEADER, Routes: cluster.getRoutes()}}
 	}

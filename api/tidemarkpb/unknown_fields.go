@@ -30,6 +30,12 @@ func (request *Request) DiscardUnknownFields() {
 	if request.Get != nil {
 		request.Get.unknownFields = nil
 	}
+	if session := request.Get.GetSession(); session != nil {
+		session.unknownFields = nil
+	}
+	if session := request.Scan.GetSession(); session != nil {
+		session.unknownFields = nil
+	}
 	if request.MultiGet != nil {
 		request.MultiGet.unknownFields = nil
 	}

@@ -96,6 +96,8 @@ var GatedFields = map[string]Gate{
 
 	"tidemark.directory.v1.ClusterRecord.leveled_spans": StoredReceiptStates,
 
+	"tidemark.v1.Error.read_timestamp":                        SessionReads, // Only responses have this field and the next.
+	"tidemark.v1.NodeAddress.zone":                            SessionReads,
 	"tidemark.v1.Role.session_read_spans":                     SessionReads,
 	"tidemark.v1.RoleList.session_revocation_count":           SessionReads,
 	"tidemark.v1.RoleList.confirmed_session_revocation_count": SessionReads,
