@@ -26,7 +26,7 @@ func (app *app) dialClient(ctx context.Context) (*client.Client, error) {
 	}
 	cluster, err := client.Dial(ctx, client.Options{
 		Endpoints: app.endpoints, ClusterID: app.clusterID.Load(), TLS: tlsConfig, Timeout: app.timeout, CutoffTimeout: app.cutoffTimeout,
-		StopsAtSuccessor: true,
+		StopsAtSuccessor: true, Zone: app.zone,
 	})
 	if err == nil {
 		app.clusterID.CompareAndSwap(0, cluster.GetClusterID())

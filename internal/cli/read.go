@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"strconv"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -39,11 +40,11 @@ func (flags *readFlags) addStrictFlag(command *cobra.Command) {
 	command.MarkFlagsMutuallyExclusive("strict", "at")
 }
 
-func (flags *readFlags) readKeys(ctx context.Context, cluster *client.Client, keys [][]byte) ([]client.GetResult, error) {
+func (flags *readFlags) readKeys(ctx context.Context, cluster *client.Client, keys [][]byte, usesSession bool) ([]client.GetResult, error) {
 	if len(keys) > 1 {
 		return cluster.MultiGet(ctx, keys, client.MultiGetOptions{Timestamp: client.Timestamp(flags.timestamp), Strict: flags.isStrict})
 	}
-	options := client.ReadOptions{Timestamp: client.Timestamp(flags.timestamp), ReplicaNodeID: flags.replicaNodeID}
+	options := client.ReadOptions{Timestamp: client.Timestamp(flags.timestamp), ReplicaNodeID: flags.replicaNodeID, UsesSession: usesSession}
 	result, err := cluster.Get(ctx, keys[0], options)
 	return []client.GetResult{result}, err
 }
@@ -72,8 +73,12 @@ func newGetCommand(app *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			results, err := read.readKeys(command.Context(), cluster, keys)
+			ctx, saveToken, err := app.joinSession(command.Context(), cluster)
 			if err != nil {
+				return err
+			}
+			results, err := read.readKeys(ctx, cluster, keys, app.sessionPath != "")
+			if err = cmp.Or(err, saveToken()); err != nil {
 				return err
 			}
 			printer := newRowPrinter(app, key.isTuple)
@@ -124,18 +129,26 @@ func newScanCommand(app *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			ctx, saveToken, err := app.joinSession(command.Context(), cluster)
+			if err != nil {
+				return err
+			}
+			options.UsesSession, saveToken = app.sessionPath != "", sync.OnceValue(saveToken) // All pages have one timestamp.
 			// The live heap is one page of rows. At the default setting, collecting it takes half of the time.
 			defer debug.SetGCPercent(debug.SetGCPercent(1000))
 			options.Timestamp, options.ReplicaNodeID, options.Strict = client.Timestamp(read.timestamp), read.replicaNodeID, read.isStrict
-			scanner, printer := cluster.Scan(command.Context(), toClientSpan(span), options), newRowPrinter(app, len(spans.tuples) > 0)
+			scanner, printer := cluster.Scan(ctx, toClientSpan(span), options), newRowPrinter(app, len(spans.tuples) > 0)
 			printer.omitsValues = options.KeysOnly
 			for row, err := range scanner.All() {
-				if err == nil {
+				if err = cmp.Or(err, saveToken()); err == nil {
 					err = printer.print(row)
 				}
 				if err != nil {
 					return err
 				}
+			}
+			if err := saveToken(); err != nil {
+				return err
 			}
 			return printer.finish(scanner.GetReadTimestamp())
 		},

@@ -48,6 +48,8 @@ type app struct {
 	cutoffTimeout time.Duration
 	// certsDirectory is empty for plaintext connections.
 	certsDirectory, user string
+	// sessionPath and zone are flags of a few commands.
+	sessionPath, zone string
 
 	// clusterID is that of the first answer. Every later call of the command must reach the same cluster.
 	clusterID        atomic.Uint64
@@ -68,6 +70,7 @@ func registerCommand(group string, newCommand commandFactory) {
 	topLevelCommands = append(topLevelCommands, func(app *app) *cobra.Command {
 		command := newCommand(app)
 		command.GroupID = group
+		app.addSessionFlag(command)
 		return command
 	})
 }

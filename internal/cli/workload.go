@@ -74,6 +74,7 @@ and leaves its rows in place. Concurrent runs need different values of --generat
 	}
 	flags := command.Flags()
 	config.AddTrafficFlags(flags)
+	flags.StringVar(&app.zone, "zone", "", "the zone whose replicas session reads prefer (default: the leaders)")
 	flags.IntVar(&clientCount, "clients", 1, "spread the calls over this many clients, each with its own connections")
 	flags.Var((*durationFlag)(&schedule.Duration), "duration", "the measured time")
 	flags.Var((*durationFlag)(&schedule.WarmUp), "warm-up", "the time under load before the measurement")

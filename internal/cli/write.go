@@ -125,7 +125,14 @@ func (app *app) writeBatch(ctx context.Context, batch *client.Batch, purgedSpans
 	if err != nil {
 		return err
 	}
+	ctx, saveToken, err := app.joinSession(ctx, cluster)
+	if err != nil {
+		return err
+	}
 	result, err := cluster.Write(ctx, batch)
+	if saveErr := saveToken(); saveErr != nil { // The exit code is that of the write.
+		app.printProgress("Warning: the session lacks this write: %v", saveErr)
+	}
 	if err != nil {
 		if result.Cutoff != 0 && getExitCode(err) == exitOutcomeUnknown {
 			app.printProgress("To retry without removing newer rows, pass --cutoff %d.", result.Cutoff)

@@ -45,6 +45,8 @@ type job struct {
 	isForwarded bool
 	// isCancelled stops the job's calls, whose callbacks then never run.
 	isCancelled bool
+	// sessionRead is nil for any other request.
+	sessionRead *sessionRead
 }
 
 func (job *job) getRoutes() *routing.Cache { return job.coordinator.getRoutes(job.isSystem) }
@@ -115,8 +117,8 @@ type shardCall struct {
 	// replicaNode is the only node that may serve the call, or zero.
 	replicaNode identity.NodeID
 	isWrite     bool
-	// session is that of a session read, or nil.
-	session *pb.SessionRead
+	// isSessionRead lets any replica serve the call.
+	isSessionRead bool
 	// done gets the successful response, or one with the final error.
 	done func(*coordinatorpb.ShardResponse)
 

@@ -57,6 +57,8 @@ type Options struct {
 	Routes, SystemRoutes *routing.Cache
 	// CheckPeer fails for a node whose shard requests must be refused.
 	CheckPeer func(identity.NodeID) *pb.Error
+	// IsInZone reports whether a node has this node's zone, and that is not empty.
+	IsInZone func(identity.NodeID) bool
 	// LostSpans are the keys of the data shards that the last recovery has left without a log. They are in order, and do not touch.
 	LostSpans []keyspan.Span
 }
@@ -75,6 +77,8 @@ type Stats struct {
 	DecisionQueryCount uint64
 	// RelayCount is the number of requests that this node passed on to a leader for another node.
 	RelayCount uint64
+	// SessionHedgeCount is the number of session reads that this node repeated on a second replica.
+	SessionHedgeCount uint64
 }
 
 // Coordinator is one node's coordinator.
@@ -90,6 +94,7 @@ type Coordinator struct {
 	requestBytes int
 	forwarding   forwardingState
 	router       *routing.Router
+	hedges       routing.HedgePolicy
 	// heldRowBytes is the sum of all heldRows.
 	heldRowBytes int
 	readWindows  readWindows

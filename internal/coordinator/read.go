@@ -106,15 +106,23 @@ func (job *job) serveRead(request *pb.Request, retryCount int, respond Responder
 				"each attempt of the latest read has outlasted the history: %s", response.Error.Message)})
 		}
 	}
+	if request.GetSession() != nil {
+		attempt.serveSessionRead(request, finish)
+	} else {
+		attempt.startRead(request, finish)
+	}
+}
+
+func (job *job) startRead(request *pb.Request, respond Responder) {
 	switch {
 	case request.Get != nil:
-		attempt.serveGet(request.Get, finish)
+		job.serveGet(request.Get, respond)
 	case request.Scan != nil:
-		attempt.serveScan(request.Scan, finish)
+		job.serveScan(request.Scan, respond)
 	case request.MultiScan != nil:
-		attempt.serveMultiScan(request.MultiScan, finish)
+		job.serveMultiScan(request.MultiScan, respond)
 	default:
-		attempt.serveMultiGet(request.MultiGet, finish)
+		job.serveMultiGet(request.MultiGet, respond)
 	}
 }
 
@@ -125,7 +133,7 @@ func (job *job) serveGet(get *pb.GetRequest, respond Responder) {
 			return &coordinatorpb.ShardRequest{Request: &pb.Request{Direct: true, Get: forwarded}}
 		}
 		call := job.newKeyCall(get.Key, buildRequest, func(response *coordinatorpb.ShardResponse) { respond(convertResponse(response)) })
-		call.replicaNode, call.session = identity.NodeID(get.ReplicaNodeId), get.Session
+		call.replicaNode, call.isSessionRead = identity.NodeID(get.ReplicaNodeId), get.Session != nil
 		call.start()
 	}
 	if get.ReadTimestamp == 0 && get.ReplicaNodeId != 0 {
@@ -174,10 +182,10 @@ func (scan *pageScan) readShard() {
 		session = request.Session
 	}
 	call := &shardCall{
-		job:         job,
-		session:     session,
-		replicaNode: identity.NodeID(request.ReplicaNodeId),
-		findSegment: func() routing.Segment { return job.getRoutes().FindEdge(scan.remaining, request.Reverse) },
+		job:           job,
+		isSessionRead: session != nil,
+		replicaNode:   identity.NodeID(request.ReplicaNodeId),
+		findSegment:   func() routing.Segment { return job.getRoutes().FindEdge(scan.remaining, request.Reverse) },
 		buildRequest: func(segment routing.Segment) *coordinatorpb.ShardRequest {
 			requested = segment.Span
 			// Only a leader that holds the whole span can choose the timestamp by itself.
@@ -205,6 +213,9 @@ func (scan *pageScan) readShard() {
 
 // chooseTimestamp fixes the timestamp of a latest scan, and starts again.
 func (scan *pageScan) chooseTimestamp() {
+	if !scan.job.allowLatestRead() {
+		return
+	}
 	scan.job.coordinator.stats.MultiShardReadCount++
 	if scan.request.Strict {
 		scan.askLeaders()

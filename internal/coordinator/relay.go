@@ -48,14 +48,14 @@ func (coordinator *Coordinator) sendProbe(probe *routing.Probe, done func(route 
 // selectNode returns the node for the next attempt, or zero, and the leader for which that node is a relay.
 func (call *shardCall) selectNode(route *pb.Route) (node, relayedLeader identity.NodeID) {
 	coordinator := call.job.coordinator
+	if call.isSessionRead {
+		if node = call.selectSessionReplica(route); node != 0 {
+			return node, 0
+		}
+	}
 	node, relayedLeader = coordinator.router.SelectPath(&call.retry, route, coordinator.options.NodeID) // The backoff depends on route.
 	if call.replicaNode != 0 {
 		return call.replicaNode, 0
-	}
-	if call.session != nil && call.retry.GetLastFailure() == nil &&
-		coordinator.options.Store.IsReadyForSessionRead(route.GetShard().GetShardID(), call.session) {
-		call.retry.PreferLeader()
-		return coordinator.options.NodeID, 0
 	}
 	if relay := coordinator.SelectOutsideRelay(route); relay != 0 {
 		return relay, identity.NodeID(route.LeaderNodeId)

@@ -152,6 +152,9 @@ func Start(config Config) (*Node, error) {
 		NodeID:    nodeID, Loop: config.Loop, Clock: config.Clock, Random: config.Random, Logger: config.Logger, Store: node.Store,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Routes: node.Routes, SystemRoutes: node.SystemRoutes,
 		LostSpans: config.Recovery.History.GetLastPlan().ListLostSpans(),
+		IsInZone: func(peer identity.NodeID) bool {
+			return config.Zone != "" && node.Directory.GetNode(peer).GetZone() == config.Zone
+		},
 		CheckPeer: func(peer identity.NodeID) *pb.Error { return node.Directory.CheckPeerRelease(peer) },
 	})
 	node.Directory, err = directory.Open(directory.Options{

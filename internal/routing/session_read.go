@@ -3,6 +3,7 @@ package routing
 import (
 	"time"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
@@ -19,20 +20,28 @@ type SessionPreference struct {
 	ExcludedNode identity.NodeID
 }
 
-// SelectSessionTarget returns the responsive voter for the first attempt of a session read, or zero if SelectTarget must choose.
-// All clients of a zone choose the same follower of a shard, so that few replicas cache its rows.
-func (call *Call) SelectSessionTarget(segment Segment, connections Connections, preference SessionPreference) (selected identity.NodeID) {
-	if call.lastFailure != nil || segment.Route == nil || call.Operation == OperationScan && !segment.Span.Equal(call.Span) {
+// SelectSessionTarget is SelectSessionNode for a client. It returns zero for a read of several shards.
+func (call *Call) SelectSessionTarget(segment Segment, connections Connections, preference SessionPreference) identity.NodeID {
+	if call.Operation == OperationScan && !segment.Span.Equal(call.Span) {
 		return 0
 	}
-	shard, highestRank := segment.Route.Shard, -1
+	return call.SelectSessionNode(segment.Route, connections, preference)
+}
+
+// SelectSessionNode returns the responsive voter for the first attempt of a session read, or zero if the usual choice applies.
+// All clients of a zone choose the same follower of a shard, so that few replicas cache its rows.
+func (retry *Retry) SelectSessionNode(route *pb.Route, connections Connections, preference SessionPreference) (selected identity.NodeID) {
+	if retry.lastFailure != nil || route == nil {
+		return 0
+	}
+	shard, highestRank := route.Shard, -1
 	for offset := range shard.Replicas {
 		replica := shard.Replicas[(shard.Id+uint64(offset))%uint64(len(shard.Replicas))]
 		node, rank := replica.GetNode(), 0
 		if preference.IsInZone(node) {
 			rank += 2
 		}
-		if isLeader := node == identity.NodeID(segment.Route.LeaderNodeId); isLeader && preference.PrefersLeader {
+		if isLeader := node == identity.NodeID(route.LeaderNodeId); isLeader && preference.PrefersLeader {
 			rank += 3
 		} else if isLeader {
 			rank++
@@ -43,7 +52,7 @@ func (call *Call) SelectSessionTarget(segment Segment, connections Connections, 
 		}
 	}
 	if selected != 0 {
-		call.route, call.node = segment.Route, selected
+		retry.route, retry.node = route, selected
 	}
 	return selected
 }

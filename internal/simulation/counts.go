@@ -77,6 +77,7 @@ func (counts Counts) addNode(process *node.Node) {
 		"coordinator: commits":                      coordinator.CommitCount,
 		"coordinator: aborts":                       coordinator.AbortCount,
 		"coordinator: decision queries":             coordinator.DecisionQueryCount,
+		"coordinator: hedged session reads":         coordinator.SessionHedgeCount,
 		"coordinator: relayed requests":             coordinator.RelayCount,
 		"coordinator: multi-shard reads":            coordinator.MultiShardReadCount,
 		"coordinator: reads that suspend commits":   coordinator.SuspendingReadCount,

@@ -15,7 +15,7 @@ import (
 // trySessionGet makes one attempt on the replica of target.
 func (scenario *scenario) trySessionGet(caller *client, target *machine, keyIndex int, minTimestamp uint64) (response *pb.Response) {
 	request := &pb.Request{Direct: true, Get: &pb.GetRequest{Key: makeKey(keyIndex), Session: &pb.SessionRead{MinTimestamp: minTimestamp}}}
-	scenario.waitForCall(func(done func(*pb.Error)) {
+	_ = scenario.waitForCall(func(done func(*pb.Error)) {
 		caller.sendAttempt(target, request, func(received *pb.Response) {
 			response = received
 			done(nil)
@@ -92,6 +92,21 @@ func TestFollowersAnswerSessionReadsThroughoutAnElection(t *testing.T) {
 			require.Nil(t, scenario.trySessionGet(scenario.client, voters[1+round%4], 1, scenario.getLastCommit()).Error)
 			scenario.runFor(10 * time.Millisecond)
 		}
+	})
+}
+
+func TestGatewayHedgesASessionReadPastAPausedLeader(t *testing.T) {
+	runScenario(t, addSixthMachine, func(scenario *scenario) {
+		scenario.putKey(1, 1)
+		scenario.runFor(time.Second)
+		leader, startTime := scenario.listVoters()[0], scenario.getTime()
+		leader.process.Pause()
+		defer leader.process.Resume()
+		request := &pb.Request{Get: &pb.GetRequest{Key: makeKey(1), Session: &pb.SessionRead{MinTimestamp: scenario.getLastCommit()}}}
+		require.Nil(t, scenario.waitForCall(func(done func(*pb.Error)) {
+			scenario.client.sendAttempt(scenario.machines[founderCount], request, func(response *pb.Response) { done(response.Error) })
+		}))
+		require.Less(t, scenario.getTime()-startTime, 30*time.Millisecond)
 	})
 }
 
