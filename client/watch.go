@@ -249,9 +249,7 @@ func (watch *watch) yieldResponse(response *pb.WatchResponse) bool {
 	if resolved == 0 || watch.hasResolved && resolved == watch.request.FromTimestamp {
 		return true
 	}
-	if watch.hasResolved { // The first event only repeats the start.
-		watch.session.updateToken(func(token *session.Token) { token.RaiseSpan(watch.request.Span.GetKeySpan(), resolved) })
-	}
+	watch.session.updateToken(func(token *session.Token) { token.RaiseSpan(watch.request.Span.GetKeySpan(), resolved) })
 	watch.hasResolved = true
 	watch.request = &pb.WatchRequest{Span: watch.request.Span, FromTimestamp: resolved, UntilTimestamp: watch.request.UntilTimestamp}
 	return watch.yield(Event{Operation: OperationResolved, Timestamp: Timestamp(resolved), ClusterID: response.ClusterId}, nil)
