@@ -173,8 +173,8 @@ func (writer *changeWriter) hasNewLateShard(previous []*replica.Replica) bool {
 	})
 }
 
-// listWrittenShards returns the led shards, and the followed ones that have missed two rounds while a replica's node cannot write.
-// The next leaders may share that fault, and each would need some seconds to notice it. The node's own failure counts even if no peer
+// listWrittenShards returns listOwnShards, and the followed ones that have missed two rounds while a replica's node cannot write.
+// The substitutes may share that fault, and each would need some seconds to notice it. The node's own failure counts even if no peer
 // can write, because only another attempt shows that it has ended.
 func (writer *changeWriter) listWrittenShards() []*replica.Replica {
 	lateTimestamp, hasOwnFailure := writer.getFollowerCutoff(), writer.getAttemptFailure() != nil
@@ -183,7 +183,7 @@ func (writer *changeWriter) listWrittenShards() []*replica.Replica {
 		if local.GetShardID().IsSystem() || state.IsFrozen() {
 			return true
 		}
-		return !local.IsLeader() && !(local.HasLeader() && local.Inspect().IsVerified && writer.getChangeProgress(state.Descriptor.GetKeySpan()) < lateTimestamp &&
+		return !writer.isResponsibleFor(local) && !(local.HasLeader() && local.Inspect().IsVerified && writer.getChangeProgress(state.Descriptor.GetKeySpan()) < lateTimestamp &&
 			(hasOwnFailure || slices.ContainsFunc(state.Descriptor.ListNodes(), writer.hasWriteFault)))
 	})
 }
@@ -213,9 +213,10 @@ func (writer *changeWriter) runRound(task *task) error {
 	return writer.writeWindows(task, &writer.lastLiveFile, start, live)
 }
 
-func (service *Service) listLedShards() []*replica.Replica {
+// listOwnShards returns the data shards that the node leads, or whose substitute it is.
+func (service *Service) listOwnShards() []*replica.Replica {
 	return slices.DeleteFunc(service.Store.AppendReplicas(nil), func(local *replica.Replica) bool {
-		return !local.IsLeader() || local.GetShardID().IsSystem() || local.GetState().IsFrozen()
+		return !service.isResponsibleFor(local) || local.GetShardID().IsSystem() || local.GetState().IsFrozen()
 	})
 }
 
@@ -241,7 +242,7 @@ func (writer *changeWriter) advanceShards(task *task, now hlc.Timestamp) {
 }
 
 // listWindows returns the unwritten changes of the written shards. The lagging ones begin below liveStart or the history.
-// Only a leader gives up the changes below the history, because a follower may have missed its progress.
+// Only a leader or its substitute gives up the changes below the history, because another follower may have missed its progress.
 func (writer *changeWriter) listWindows(liveStart, now hlc.Timestamp) (live, lagging []shardWindow) {
 	followerCutoff := writer.getFollowerCutoff()
 	for _, local := range writer.listWrittenShards() {
@@ -263,9 +264,9 @@ func (writer *changeWriter) listWindows(liveStart, now hlc.Timestamp) (live, lag
 			for _, part := range writer.progress.listParts(span) {
 				next, last := shardWindow{lsm.ChangeWindow{Span: part.Span, After: part.Timestamp, Through: resolved}, local}, len(live)-1
 				switch {
-				case resolved <= next.After, !local.IsLeader() && next.After >= followerCutoff:
+				case resolved <= next.After, !writer.isResponsibleFor(local) && next.After >= followerCutoff:
 				case next.After < max(liveStart, getHistoryStart(state)):
-					if local.IsLeader() || !next.precedesHistory() {
+					if writer.isResponsibleFor(local) || !next.precedesHistory() {
 						lagging = append(lagging, next)
 					}
 				case last >= 0 && live[last].replica == local && bytes.Equal(live[last].Span.End, part.Start):

@@ -43,7 +43,7 @@ func (task *task) writeLedger() {
 		return
 	}
 	defer writer.bases.cancelWork()
-	for task.Directory.IsLeader() && task.attachment.GetId() == writer.target.Id && !writer.hasFailed {
+	for task.isLedgerWriter() && task.attachment.GetId() == writer.target.Id && !writer.hasFailed {
 		writer.target = task.attachment
 		nextTime := task.Loop.GetMonotonicTime() + task.Tuning.LedgerInterval
 		err := writer.runRound()
@@ -152,7 +152,7 @@ func (writer *ledgerWriter) appendWithRetry(segment *backuppb.Segment) error {
 	err := tryAppend()
 	endTime := writer.Loop.GetMonotonicTime() + 2*writer.Tuning.LedgerInterval
 	for err != nil && attempts.err != nil && writer.hasAppended && writer.ledger.State.Sequence == sequence &&
-		writer.Directory.IsLeader() && writer.attachment.GetId() == writer.target.Id && writer.Loop.GetMonotonicTime() < endTime {
+		writer.isLedgerWriter() && writer.attachment.GetId() == writer.target.Id && writer.Loop.GetMonotonicTime() < endTime {
 		if attempts.needsRetry() {
 			err = tryAppend()
 		} else {
@@ -164,7 +164,7 @@ func (writer *ledgerWriter) appendWithRetry(segment *backuppb.Segment) error {
 
 // publishStatus copies the ledger's state and the round's error to the attachment, unless that is newer. The next round repeats a failure.
 func (writer *ledgerWriter) publishStatus(roundError error) {
-	if !writer.Directory.IsLeader() { // A slow call has outlasted the leadership, and the next leader has a newer status.
+	if !writer.isLedgerWriter() { // A slow call has outlasted that role, and the next writer has a newer status.
 		return
 	}
 	message := convertError(roundError).GetMessage()

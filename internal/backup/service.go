@@ -89,6 +89,8 @@ type Stats struct {
 	BackedUpBytes, RestoredBytes uint64
 	// UploadCount is the number of uploads in progress.
 	UploadCount int
+	// HasWriteFault is set while the node cannot write to the repository, although a peer can.
+	HasWriteFault bool
 }
 
 // Service is one node's part of backup and restore. It belongs to the node's loop.
@@ -113,6 +115,7 @@ type Service struct {
 	// fallbackExpirer outlives the ledger writers whose appends fail.
 	fallbackExpirer expirer
 	writeMonitor    writeMonitor
+	substitutes     substitutes
 	// changeWriter is nil without a schedule.
 	changeWriter *changeWriter
 	// lastStore is the store at lastURL, with its connections. cancelStores ends storeContext, with which the stores are opened.
@@ -147,6 +150,7 @@ func New(options Options) *Service {
 	changeProgressMethod.Handle(options.Endpoint, service.handleChangeProgress)
 	workMethod.Handle(options.Endpoint, service.handleWork)
 	writeProbeMethod.Handle(options.Endpoint, service.handleWriteProbe)
+	substitutionMethod.Handle(options.Endpoint, service.handleSubstitution)
 	writeFailureMethod.Handle(options.Endpoint, service.handleWriteFailure)
 	watchSetting(service, attachmentSetting, &service.attachment)
 	watchSetting(service, restoreSetting, &service.restore)
@@ -233,14 +237,15 @@ func updateSetting[Value any, Pointer rpc.MessagePointer[Value]](task *task, nam
 	})
 }
 
-// driveCluster runs on every node while there is work, and does it while the node leads the directory.
+// driveCluster runs on every node while there is work, and does it while the node leads the directory, or is its substitute.
 func (task *task) driveCluster() {
 	for task.IsRestoring() || task.attachment != nil {
 		task.observeDirectoryTerm()
 		switch {
-		case !task.Directory.IsLeader() || !task.Clock.HasReference():
-		case task.IsRestoring():
+		case !task.Clock.HasReference():
+		case task.IsRestoring() && task.Directory.IsLeader():
 			task.advanceRestore()
+		case task.IsRestoring() || !task.isLedgerWriter():
 		case task.isDetachedByRecovery():
 			task.removeAttachment()
 		case !task.attachment.Status.IsFenced:

@@ -84,7 +84,7 @@ func (writer *changeWriter) listUnresolvedSpans(state *shard.State, now hlc.Time
 // scanGaps updates gapScans. After a failed read, the next round repeats it.
 func (writer *changeWriter) scanGaps(task *task, now hlc.Timestamp) {
 	scans := map[identity.ShardID]*gapScan{}
-	for _, leader := range writer.listLedShards() {
+	for _, leader := range writer.listOwnShards() {
 		state, machine, previous := leader.GetState(), leader.GetMachine(), writer.gapScans[leader.GetShardID()]
 		blocked, through := writer.listUnresolvedSpans(state, now)
 		if len(blocked) <= maxUnresolvedSpanCount || leader.IsClosed() {

@@ -12,12 +12,12 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
-// Leaders write the ledger and the change files. A node whose writes have stopped while a peer's succeed therefore hands over
-// its leaderships. In an outage of the whole repository no peer succeeds, and nothing moves.
+// Leaders write the ledger and the change files. A node whose writes have stopped while a peer's succeed therefore names
+// substitutes. In an outage of the whole repository no peer succeeds, and nothing changes.
 
 const (
 	// overdueIntervalCount is the number of ledger intervals within which a leader writes a change file or a segment.
@@ -25,10 +25,7 @@ const (
 	probedPeerCount      = 8
 )
 
-var (
-	writeProbeMethod   = rpc.NewMethod[backuppb.WorkRequest, backuppb.WorkResponse](152)
-	writeFailureMethod = rpc.NewMethod[backuppb.WorkResponse, backuppb.WorkResponse](153)
-)
+var writeProbeMethod = rpc.NewMethod[backuppb.WorkRequest, backuppb.WorkResponse](152)
 
 // writeMonitor is what a node knows about its own and its peers' writes to the repository.
 type writeMonitor struct {
@@ -42,7 +39,7 @@ type writeMonitor struct {
 	probe *writeProbe
 	// peerOffset is the index of the first peer to ask.
 	peerOffset int
-	// failures has the last report of each node that cannot write. They are sent to the directory's leader, which sends its own to all.
+	// failures has the last report of each node that cannot write.
 	failures map[identity.NodeID]nodeFailure
 }
 
@@ -70,17 +67,17 @@ func (task *task) monitorWrites() {
 	task.recordWrite()
 	// probeFailure lasts until a probe succeeds. stallFailure is that of any probe during a stalled write, and lasts as long as that.
 	var probeFailure, stallFailure error
-	for isRestricted := false; task.attachment != nil; task.sleep(task.Tuning.LedgerInterval / 2) {
+	for hasFault := false; task.attachment != nil; task.sleep(task.Tuning.LedgerInterval / 2) {
 		var failure error
 		var keepsDirectory bool
-		if !task.Directory.IsLeader() && (task.changeWriter == nil || len(task.listLedShards()) == 0) {
+		if !task.isLedgerWriter() && (task.changeWriter == nil || len(task.listOwnShards()) == 0) {
 			monitor.idleTime = task.Loop.GetMonotonicTime()
 		}
 		isPaused := task.attachment.Status.IsFenced || task.IsRestoring()
 		if isPaused {
 			task.recordWrite()
 		}
-		if isPaused || !isRestricted && !task.needsProbe() && !slices.ContainsFunc(monitor.attempts[:], task.isSuspect) {
+		if isPaused || !hasFault && !task.needsProbe() && !slices.ContainsFunc(monitor.attempts[:], task.isSuspect) {
 			probeFailure, stallFailure = nil, nil
 		} else {
 			canPeerWrite := task.canPeerWrite() // The peers come first, so that the end of an outage restricts no node.
@@ -89,7 +86,7 @@ func (task *task) monitorWrites() {
 			task.compareWithProbe(err)
 			// A slow probe alone is no evidence, since some peer is always faster. The overdue write may also have finished meanwhile.
 			// Nor is a failure or a delay that the peers have shared.
-			if !canPeerWrite && !isRestricted {
+			if !canPeerWrite && !hasFault {
 				probeFailure, monitor.outageTime = nil, task.Loop.GetMonotonicTime()
 			} else if probeFailure != nil || task.isProbeConclusive() && task.needsProbe() {
 				probeFailure = err
@@ -105,29 +102,24 @@ func (task *task) monitorWrites() {
 				keepsDirectory = probeFailure == nil && task.Directory.IsLeader() && task.getFailure(&ledger) == nil && !task.isStalled(ledger)
 			}
 		}
-		if failure != nil && !isRestricted {
-			task.Logger.Warn("this node cannot write to the backup repository, and hands over its leaderships", "error", failure)
+		if failure != nil && !hasFault {
+			task.Logger.Warn("this node cannot write to the backup repository, so its peers write its files", "error", failure)
 		}
-		isRestricted = failure != nil
-		// A new leader of the directory restarts the bases in progress. If all nodes' change files fail, none would ever finish.
-		task.Liveness.SetNoRepository(isRestricted && !keepsDirectory)
-		if isRestricted && keepsDirectory {
-			for _, leader := range task.listLedShards() {
-				leader.RequestTransfer()
-			}
-			for _, node := range task.listActiveNodes() { // Its heartbeats do not show the fault.
-				writeFailureMethod.Notify(task.Endpoint, node, &backuppb.WorkResponse{Error: convertError(failure)})
-			}
-		} else if leader := identity.NodeID(task.SystemRoutes.Find(nil).GetLeaderNodeId()); isRestricted && leader != 0 {
-			writeFailureMethod.Notify(task.Endpoint, leader, &backuppb.WorkResponse{Error: convertError(failure)})
+		hasFault, task.stats.HasWriteFault = failure != nil, failure != nil
+		if version.SubstituteWriters.IsEnabled(task.Directory.GetClusterVersion()) {
+			task.Liveness.SetNoRepository(false)
+			task.assignSubstitutes(failure, failure == nil || keepsDirectory)
+		} else {
+			task.handOverLeaderships(failure, keepsDirectory)
 		}
 	}
+	task.substitutes, task.stats.HasWriteFault = substitutes{}, false
 	task.Liveness.SetNoRepository(false)
 	monitor.isRunning = false
 }
 
-// needsProbe reports whether a write is overdue. While a peer is restricted, that includes a node without a leadership: it may
-// have the same fault, and must not be the peer's successor then.
+// needsProbe reports whether a write is overdue. While a peer has a fault, that includes a node without a leadership: it may
+// have the same fault, and must not be the peer's substitute then.
 func (service *Service) needsProbe() bool {
 	monitor := &service.writeMonitor
 	for kind := range writeKindCount {
@@ -136,21 +128,17 @@ func (service *Service) needsProbe() bool {
 		}
 	}
 	overdueTime := service.Loop.GetMonotonicTime() - overdueIntervalCount*service.Tuning.LedgerInterval
-	return monitor.progressTime <= overdueTime && (monitor.idleTime <= overdueTime || slices.ContainsFunc(service.listActiveNodes(), service.isRestricted))
-}
-
-func (service *Service) isRestricted(node identity.NodeID) bool {
-	return service.Liveness.IsLive(node) && service.Liveness.GetRestrictions(node)&liveness.RestrictionNoRepository != 0
+	return monitor.progressTime <= overdueTime && (monitor.idleTime <= overdueTime || slices.ContainsFunc(service.listActiveNodes(), service.hasWriteFault))
 }
 
 // hasWriteFault reports whether node has found that it cannot write, while a peer can.
 func (service *Service) hasWriteFault(node identity.NodeID) bool {
 	failure, isReported := service.writeMonitor.failures[node]
-	return isReported && !service.isExpired(failure) || service.isRestricted(node)
+	return isReported && !service.isExpired(failure.receiveTime) || service.isRestricted(node)
 }
 
-func (service *Service) isExpired(failure nodeFailure) bool {
-	return service.Loop.GetMonotonicTime()-failure.receiveTime > overdueIntervalCount*service.Tuning.LedgerInterval
+func (service *Service) isExpired(receiveTime time.Duration) bool {
+	return service.Loop.GetMonotonicTime()-receiveTime > overdueIntervalCount*service.Tuning.LedgerInterval
 }
 
 // isProbeConclusive reports whether the last probe has failed, or its current call has outlasted an S3 store's first repetition of a request.
@@ -234,18 +222,23 @@ func (service *Service) handleWriteProbe(_ identity.NodeID, request *backuppb.Wo
 	})
 }
 
-func (service *Service) handleWriteFailure(node identity.NodeID, report *backuppb.WorkResponse, _ func(*backuppb.WorkResponse)) {
+// recordNodeFailure takes nil once the fault of node has ended.
+func (service *Service) recordNodeFailure(node identity.NodeID, failure *pb.Error) {
 	monitor := &service.writeMonitor
+	if failure == nil {
+		delete(monitor.failures, node)
+		return
+	}
 	if monitor.failures == nil {
 		monitor.failures = map[identity.NodeID]nodeFailure{}
 	}
-	monitor.failures[node] = nodeFailure{report.Error.GetMessage(), service.Loop.GetMonotonicTime()}
+	monitor.failures[node] = nodeFailure{failure.Message, service.Loop.GetMonotonicTime()}
 }
 
 // getNodeFailure names the nodes that have recently reported that they cannot write, with the error of the first. It is nil without any.
 func (service *Service) getNodeFailure() error {
 	failures := service.writeMonitor.failures
-	maps.DeleteFunc(failures, func(_ identity.NodeID, failure nodeFailure) bool { return service.isExpired(failure) })
+	maps.DeleteFunc(failures, func(_ identity.NodeID, failure nodeFailure) bool { return service.isExpired(failure.receiveTime) })
 	nodes := slices.Sorted(maps.Keys(failures))
 	switch len(nodes) {
 	case 0:

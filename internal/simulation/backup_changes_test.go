@@ -26,7 +26,11 @@ func requestSchedule(gateway *node.Node, everySeconds, keepSeconds uint64, done 
 }
 
 func startClusterWithHistory(t *testing.T, seed uint64, files map[string][]byte, history time.Duration) *backupCluster {
-	started := &backupCluster{scenario: &scenario{t: t, cluster: newCluster(Options{Seed: seed, Log: getEventWriter()})}}
+	return startClusterWithOptions(t, Options{Seed: seed, Log: getEventWriter()}, files, history)
+}
+
+func startClusterWithOptions(t *testing.T, options Options, files map[string][]byte, history time.Duration) *backupCluster {
+	started := &backupCluster{scenario: &scenario{t: t, cluster: newCluster(options)}}
 	started.store = started.useRepository(files)
 	started.parameters = getScenarioParameters()
 	started.shardCount, started.historyDuration, started.erasureDeadline = 2, history, history+7*time.Second
@@ -39,8 +43,12 @@ func startClusterWithHistory(t *testing.T, seed uint64, files map[string][]byte,
 
 // startScheduledSource returns a cluster of two shards with its first base.
 func startScheduledSource(t *testing.T, history time.Duration, everySeconds, keepSeconds uint64) *backupCluster {
+	return startScheduledSourceAtVersion(t, 0, history, everySeconds, keepSeconds)
+}
+
+func startScheduledSourceAtVersion(t *testing.T, clusterVersion uint32, history time.Duration, everySeconds, keepSeconds uint64) *backupCluster {
 	t.Parallel()
-	source := startClusterWithHistory(t, 1, map[string][]byte{}, history)
+	source := startClusterWithOptions(t, Options{Seed: 1, Log: getEventWriter(), ClusterVersion: clusterVersion}, map[string][]byte{}, history)
 	source.putKey(1, 1)
 	requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) {
 		requestSchedule(gateway, everySeconds, keepSeconds, done)

@@ -15,6 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // restartWithSeparateStores gives each node its own connection to the repository.
@@ -57,24 +58,25 @@ func TestBackupsContinueWhileOneLeaderCannotWriteToTheRepository(t *testing.T) {
 	} {
 		for _, shardID := range []identity.ShardID{identity.DirectoryShardID, firstShard} {
 			t.Run(fmt.Sprintf("%s of the leader of shard %d", faultName, shardID), func(t *testing.T) {
-				source := startScheduledSource(t, time.Minute, 0, 0)
-				stores := source.restartWithSeparateStores()
-				affected := source.findLeadingMachine(shardID)
-				setFault(affected, stores[affected], true)
-				source.requireCoverageFor(2*time.Second, keyspan.Span{})
-				receipt := source.commitWrite(source.makePurge("", 9))
-				source.requireCoverageFor(3*time.Second, keyspan.Span{})
-				require.Greater(t, source.readRepository(source.store.Files).State.Summary.LedgerTimestamp, receipt.CommitTimestamp)
-				source.waitForBackupStatus(func(status *pb.BackupStatus) bool {
-					return strings.Contains(status.Error, fmt.Sprintf("node %d cannot write to the repository: %s", affected.id, repositoryURL))
-				})
+				runWithEachFaultResponse(t, func(t *testing.T, source *backupCluster) {
+					stores := source.restartWithSeparateStores()
+					affected := source.findLeadingMachine(shardID)
+					setFault(affected, stores[affected], true)
+					source.requireCoverageFor(2*time.Second, keyspan.Span{})
+					receipt := source.commitWrite(source.makePurge("", 9))
+					source.requireCoverageFor(3*time.Second, keyspan.Span{})
+					require.Greater(t, source.readRepository(source.store.Files).State.Summary.LedgerTimestamp, receipt.CommitTimestamp)
+					source.waitForBackupStatus(func(status *pb.BackupStatus) bool {
+						return strings.Contains(status.Error, fmt.Sprintf("node %d cannot write to the repository: %s", affected.id, repositoryURL))
+					})
 
-				setFault(affected, stores[affected], false)
-				source.waitForBackupStatus(func(status *pb.BackupStatus) bool { return status.Error == "" })
-				require.True(t, affected.node.Liveness.CanLead(affected.id))
-				source.runFor(10 * time.Second)
-				require.Zero(t, source.countFiles("probe"))
-				source.requireExactFiles()
+					setFault(affected, stores[affected], false)
+					source.waitForBackupStatus(func(status *pb.BackupStatus) bool { return status.Error == "" })
+					require.False(t, affected.hasWriteFault())
+					source.runFor(10 * time.Second)
+					require.Zero(t, source.countFiles("probe"))
+					source.requireExactFiles()
+				})
 			})
 		}
 	}
@@ -89,13 +91,13 @@ func TestOutageOfTheWholeRepositoryRestrictsNoNode(t *testing.T) {
 		}
 		source.runFor(10 * time.Millisecond)
 		for _, running := range source.machines {
-			require.True(t, running.node.Liveness.CanLead(running.id))
+			require.False(t, running.hasWriteFault())
 		}
 	}
 }
 
 func TestDrainingLeaderHandsOverAlthoughOnlyItCanWriteToTheRepository(t *testing.T) {
-	source := startScheduledSource(t, time.Minute, 0, 0)
+	source := startScheduledSourceAtVersion(t, uint32(version.SubstituteWriters)-1, time.Minute, 0, 0)
 	stores := source.restartWithSeparateStores()
 	leader := source.machines[0]
 	for _, affected := range source.machines[1:] {

@@ -19,7 +19,7 @@ func TestRepeatedOutagesOfTheWholeRepositoryRestrictNoNode(t *testing.T) {
 		for range 40 {
 			source.runFor(10 * time.Millisecond)
 			for _, next := range source.machines {
-				if !next.node.Liveness.CanLead(next.id) {
+				if next.hasWriteFault() {
 					restrictedCount++
 				}
 			}

@@ -53,27 +53,28 @@ func TestSlowProbeAfterAnOutageRestrictsNoNode(t *testing.T) {
 	source.store.InjectError = nil
 	for range 200 {
 		source.runFor(10 * time.Millisecond)
-		require.True(t, slow.node.Liveness.CanLead(slow.id))
+		require.False(t, slow.hasWriteFault())
 	}
 }
 
 // The peers' probes finish first, so the first repetition of the append precedes the node's own probe and proves no fault.
 func TestRefusedSegmentCausesAHandoverWithoutLoadingTheLedger(t *testing.T) {
 	const roundInterval = 400 * time.Millisecond
-	source := startScheduledSource(t, time.Minute, 0, 0)
-	stores := source.restartWithSeparateStores()
-	leader := source.findLeadingMachine(identity.DirectoryShardID)
-	setBackupLatency(time.Millisecond, source.machines...)
-	setBackupLatency(20*time.Millisecond, leader)
-	source.runFor(time.Second)
-	isRefused := false
-	stores[leader].refusesWrite = func(name string) bool {
-		isRefused = isRefused || strings.Contains(name, "segments/")
-		return strings.Contains(name, "segments/")
-	}
-	stores[leader].hidesDirectory = func(string) bool { return isRefused } // No load succeeds, as during a slow call.
-	require.True(t, source.runUntil(func() bool { return isRefused }, time.Second))
-	require.True(t, source.runUntil(func() bool { return !leader.node.Liveness.CanLead(leader.id) }, roundInterval))
+	runWithEachFaultResponse(t, func(t *testing.T, source *backupCluster) {
+		stores := source.restartWithSeparateStores()
+		leader := source.findLeadingMachine(identity.DirectoryShardID)
+		setBackupLatency(time.Millisecond, source.machines...)
+		setBackupLatency(20*time.Millisecond, leader)
+		source.runFor(time.Second)
+		isRefused := false
+		stores[leader].refusesWrite = func(name string) bool {
+			isRefused = isRefused || strings.Contains(name, "segments/")
+			return strings.Contains(name, "segments/")
+		}
+		stores[leader].hidesDirectory = func(string) bool { return isRefused } // No load succeeds, as during a slow call.
+		require.True(t, source.runUntil(func() bool { return isRefused }, time.Second))
+		require.True(t, source.runUntil(func() bool { return leader.hasWriteFault() }, roundInterval))
+	})
 }
 
 // The segment after a call of 10 s has the survey from before it, so no idle period may follow.
@@ -96,25 +97,26 @@ func TestLedgerCatchesUpAfterASlowCall(t *testing.T) {
 
 // The successor's first two calls stand for 7 s each.
 func TestHandoverLeavesTheLedgerTimeForTwoSlowCalls(t *testing.T) {
-	require.Less(t, measureLedgerLagOfHandover(t, 350*time.Millisecond), maxBackupLag)
+	runWithEachFaultResponse(t, func(t *testing.T, source *backupCluster) {
+		require.Less(t, measureLedgerLagOfHandover(t, source, 350*time.Millisecond), maxBackupLag)
+	})
 }
 
 // The successor's first two calls stand for 9 s each.
 func TestLedgerKeepsItsBoundIfSlowCallsFollowAHandover(t *testing.T) {
-	highestLag := measureLedgerLagOfHandover(t, 450*time.Millisecond)
+	highestLag := measureLedgerLagOfHandover(t, startScheduledSource(t, time.Minute, 0, 0), 450*time.Millisecond)
 	assert.Less(knownbug.ExpectFailure(t, "slow-calls-delay-ledger"), highestLag, maxBackupLag)
 }
 
 // measureLedgerLagOfHandover refuses the writer's segments, and returns the highest lag if the successor's first two calls take latency.
-func measureLedgerLagOfHandover(t *testing.T, latency time.Duration) (highestLag time.Duration) {
+func measureLedgerLagOfHandover(t *testing.T, source *backupCluster, latency time.Duration) (highestLag time.Duration) {
 	const stepDuration = 50 * time.Millisecond
-	source := startScheduledSource(t, time.Minute, 0, 0)
 	stores := source.restartWithSeparateStores()
 	leader := source.findLeadingMachine(identity.DirectoryShardID)
 	setBackupLatency(time.Millisecond, source.machines...)
 	source.runFor(time.Second)
 	stores[leader].refusesWrite = func(name string) bool { return strings.Contains(name, "segments/") }
-	require.True(t, source.runUntil(func() bool { return !leader.node.Liveness.CanLead(leader.id) }, time.Second))
+	require.True(t, source.runUntil(func() bool { return leader.hasWriteFault() }, time.Second))
 	setBackupLatency(latency, source.machines...)
 	for index := range 40 {
 		if index == int(2*latency/stepDuration)-1 {

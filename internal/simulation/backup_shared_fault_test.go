@@ -14,12 +14,14 @@ import (
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
-// measureLagOfSharedFault refuses the change files, but not the probes, of the first affectedNodeCount nodes that lead firstShard.
+// measureLagOfSharedFault refuses the change files, but not the probes, of the first affectedNodeCount nodes that lead firstShard
+// or, with substitutes, write a change file.
 // It returns the highest lag of that shard's backup.
-func measureLagOfSharedFault(t *testing.T, affectedNodeCount int) (highestLag time.Duration) {
-	source := startScheduledSource(t, time.Minute, 0, 0)
+func measureLagOfSharedFault(t *testing.T, source *backupCluster, affectedNodeCount int) (highestLag time.Duration) {
+	hasSubstitutes := version.SubstituteWriters.IsEnabled(source.machines[0].node.Directory.GetClusterVersion())
 	stores := source.restartWithSeparateStores()
 	isAffected := map[*machine]bool{}
 	for _, running := range source.machines {
@@ -28,7 +30,7 @@ func measureLagOfSharedFault(t *testing.T, affectedNodeCount int) (highestLag ti
 	source.runFor(time.Second)
 	for _, running := range source.machines {
 		stores[running].refusesWrite = func(name string) bool {
-			if len(isAffected) < affectedNodeCount && running == source.findLeadingMachine(firstShard) {
+			if len(isAffected) < affectedNodeCount && (running == source.findLeadingMachine(firstShard) || hasSubstitutes && strings.Contains(name, "-changes/")) {
 				isAffected[running] = true
 			}
 			return isAffected[running] && strings.Contains(name, "-changes/")
@@ -39,22 +41,28 @@ func measureLagOfSharedFault(t *testing.T, affectedNodeCount int) (highestLag ti
 		source.runFor(20 * time.Millisecond)
 		highestLag = max(highestLag, source.getBackupLag(span))
 	}
-	require.Less(t, source.getBackupLag(span), maxBackupLag/3, "a working node must lead by now")
+	require.Less(t, source.getBackupLag(span), maxBackupLag/3, "a working node must write by now")
 	require.Len(t, isAffected, affectedNodeCount)
 	require.NoError(t, source.failure)
 	return highestLag
 }
 
 func TestUploadFaultOfOneNodeThatTheProbeMissesKeepsTheLossBound(t *testing.T) {
-	assert.Less(t, measureLagOfSharedFault(t, 1), maxBackupLag)
+	runWithEachFaultResponse(t, func(t *testing.T, source *backupCluster) {
+		assert.Less(t, measureLagOfSharedFault(t, source, 1), maxBackupLag)
+	})
 }
 
 func TestUploadFaultOfThreeNodesThatTheProbeMissesKeepsTheLossBound(t *testing.T) {
-	assert.Less(t, measureLagOfSharedFault(t, 3), maxBackupLag)
+	runWithEachFaultResponse(t, func(t *testing.T, source *backupCluster) {
+		assert.Less(t, measureLagOfSharedFault(t, source, 3), maxBackupLag)
+	})
 }
 
 func TestUploadFaultOfFourNodesThatTheProbeMissesKeepsTheLossBound(t *testing.T) {
-	assert.Less(t, measureLagOfSharedFault(t, 4), maxBackupLag)
+	runWithEachFaultResponse(t, func(t *testing.T, source *backupCluster) {
+		assert.Less(t, measureLagOfSharedFault(t, source, 4), maxBackupLag)
+	})
 }
 
 // Slow calls make each affected leader need over a round to notice its fault. The first one also leads the directory, and keeps that.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ func TestOccasionalSlowCallsOfAllNodesMoveNoLeadership(t *testing.T) {
 	directoryLeader, shardLeader := source.findLeadingMachine(identity.DirectoryShardID), source.findLeadingMachine(firstShard)
 	for range 1200 {
 		source.requireCoverageFor(time.Millisecond, keyspan.Span{})
+		require.False(t, slices.ContainsFunc(source.machines, (*machine).hasWriteFault))
 		require.Equal(t, directoryLeader.id, source.findLeadingMachine(identity.DirectoryShardID).id)
 		require.Equal(t, shardLeader.id, source.findLeadingMachine(firstShard).id)
 	}

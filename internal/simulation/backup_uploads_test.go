@@ -26,65 +26,68 @@ func TestLeaderHandsOverIfOnlySomeOfItsFilesAreRefused(t *testing.T) {
 	t.Parallel()
 	for text, shardID := range map[string]identity.ShardID{"changes/": firstShard, "-changes/": firstShard, "segments/": identity.DirectoryShardID} {
 		t.Run(text, func(t *testing.T) {
-			source := startScheduledSource(t, time.Minute, 0, 0)
-			stores := source.restartWithSeparateStores()
-			affected := source.findLeadingMachine(shardID)
-			stores[affected].refusesWrite = func(name string) bool { return strings.Contains(name, text) }
-			var statusErrors string
-			for range 200 { // The restriction ends several times.
-				source.requireCoverageFor(time.Millisecond, keyspan.Span{})
-				require.Less(t, source.getLedgerLag(), maxBackupLag)
-				statusErrors += affected.node.Backups.GetStatus().Error
-			}
-			require.Contains(t, statusErrors, fmt.Sprintf("node %d cannot write to the repository: %s", affected.id, repositoryURL))
+			runWithEachFaultResponse(t, func(t *testing.T, source *backupCluster) {
+				stores := source.restartWithSeparateStores()
+				affected := source.findLeadingMachine(shardID)
+				stores[affected].refusesWrite = func(name string) bool { return strings.Contains(name, text) }
+				var statusErrors string
+				for range 200 { // The restriction ends several times.
+					source.requireCoverageFor(time.Millisecond, keyspan.Span{})
+					require.Less(t, source.getLedgerLag(), maxBackupLag)
+					statusErrors += affected.node.Backups.GetStatus().Error
+				}
+				require.Contains(t, statusErrors, fmt.Sprintf("node %d cannot write to the repository: %s", affected.id, repositoryURL))
 
-			stores[affected].refusesWrite = nil
-			source.waitForBackupStatus(func(status *pb.BackupStatus) bool { return status.Error == "" })
-			require.True(t, affected.node.Liveness.CanLead(affected.id))
-			source.requireExactFiles()
+				stores[affected].refusesWrite = nil
+				source.waitForBackupStatus(func(status *pb.BackupStatus) bool { return status.Error == "" })
+				require.False(t, affected.hasWriteFault())
+				source.requireExactFiles()
+			})
 		})
 	}
 }
 
 func TestDirectoryLeaderWhoseChangeFilesAreRefusedHandsOverOnlyItsShards(t *testing.T) {
-	source := startScheduledSource(t, time.Minute, 0, 0)
-	stores := source.restartWithSeparateStores()
-	for _, running := range source.machines {
-		running.process.SetTaskLatency(env.TaskBackup, simenv.Latency{Max: 10 * time.Millisecond})
-	}
-	affected, previous := source.findLeadingMachine(identity.DirectoryShardID), source.findLeadingMachine(firstShard)
-	previous.process.Post(func() { _ = previous.node.Store.FindReplica(firstShard).TransferLeadership(affected.id) })
-	require.True(t, source.runUntil(func() bool { return source.findLeadingMachine(firstShard) == affected }, time.Second))
-	stores[affected].refusesWrite = func(name string) bool { return strings.Contains(name, "-changes/") }
-	source.requireCoverageFor(2*time.Second, keyspan.Span{})
-	require.Contains(t, source.readBackupStatus().Error, fmt.Sprintf("node %d cannot write", affected.id))
-	source.requireCoverageFor(20*time.Second, keyspan.Span{})
-	require.Same(t, affected, source.findLeadingMachine(identity.DirectoryShardID))
+	runWithEachFaultResponse(t, func(t *testing.T, source *backupCluster) {
+		stores := source.restartWithSeparateStores()
+		for _, running := range source.machines {
+			running.process.SetTaskLatency(env.TaskBackup, simenv.Latency{Max: 10 * time.Millisecond})
+		}
+		affected, previous := source.findLeadingMachine(identity.DirectoryShardID), source.findLeadingMachine(firstShard)
+		previous.process.Post(func() { _ = previous.node.Store.FindReplica(firstShard).TransferLeadership(affected.id) })
+		require.True(t, source.runUntil(func() bool { return source.findLeadingMachine(firstShard) == affected }, time.Second))
+		stores[affected].refusesWrite = func(name string) bool { return strings.Contains(name, "-changes/") }
+		source.requireCoverageFor(2*time.Second, keyspan.Span{})
+		require.Contains(t, source.readBackupStatus().Error, fmt.Sprintf("node %d cannot write", affected.id))
+		source.requireCoverageFor(20*time.Second, keyspan.Span{})
+		require.Same(t, affected, source.findLeadingMachine(identity.DirectoryShardID))
+	})
 }
 
 func TestNodesThatLeadNothingNoticeTheirFaultWithTheLeader(t *testing.T) {
 	t.Parallel()
 	for index := range 3 {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
-			source := startScheduledSource(t, time.Minute, 0, 0)
-			stores := source.restartWithSeparateStores()
-			leader, working := source.findLeadingMachine(firstShard), source.machines[index]
-			if working == leader {
-				working = source.machines[len(source.machines)-1]
-			}
-			// While its probe is late, no node can write, and none is restricted.
-			working.process.SetTaskLatency(env.TaskBackup, simenv.Latency{Max: 10 * time.Millisecond})
-			for _, affected := range source.machines {
-				if affected != working && index == 0 {
-					affected.process.SetTaskLatency(env.TaskBackup, simenv.Latency{Min: 10 * time.Second, Max: 10 * time.Second})
-				} else if affected != working {
-					stores[affected].refusesWrite = func(string) bool { return true }
+			runWithEachFaultResponse(t, func(t *testing.T, source *backupCluster) {
+				stores := source.restartWithSeparateStores()
+				leader, working := source.findLeadingMachine(firstShard), source.machines[index]
+				if working == leader {
+					working = source.machines[len(source.machines)-1]
 				}
-			}
-			source.requireCoverageFor(4*time.Second, keyspan.Span{})
-			for _, running := range source.machines {
-				require.Equal(t, running == working, running.node.Liveness.CanLead(running.id), "node %d", running.id)
-			}
+				// While its probe is late, no node can write, and none is restricted.
+				working.process.SetTaskLatency(env.TaskBackup, simenv.Latency{Max: 10 * time.Millisecond})
+				for _, affected := range source.machines {
+					if affected != working && index == 0 {
+						affected.process.SetTaskLatency(env.TaskBackup, simenv.Latency{Min: 10 * time.Second, Max: 10 * time.Second})
+					} else if affected != working {
+						stores[affected].refusesWrite = func(string) bool { return true }
+					}
+				}
+				source.requireCoverageFor(4*time.Second, keyspan.Span{})
+				for _, running := range source.machines {
+					require.Equal(t, running != working, running.hasWriteFault(), "node %d", running.id)
+				}
+			})
 		})
 	}
 }
@@ -157,23 +160,24 @@ func TestSuccessorExpiresTheFilesOfAFullRepositoryAndTakesItOver(t *testing.T) {
 // The peers' probes succeed only after the second missed round. Waiting for the third would leave no time for one slow call.
 func TestNewLeaderWritesTheChangesOfAMissedRoundAtOnce(t *testing.T) {
 	const roundInterval = 400 * time.Millisecond
-	source := startScheduledSource(t, time.Minute, 0, 0)
-	stores := source.restartWithSeparateStores()
-	for _, running := range source.machines {
-		running.process.SetTaskLatency(env.TaskBackup, simenv.Latency{Max: time.Millisecond})
-	}
-	source.runFor(time.Second)
-	leader, isOutage := source.findLeadingMachine(firstShard), true
-	for _, running := range source.machines {
-		stores[running].refusesWrite = func(string) bool { return isOutage || running == leader }
-	}
-	getLag := func() time.Duration { return source.getBackupLag(keyspan.Span{End: []byte{0}}) }
-	for getLag() < 2*roundInterval {
-		source.runFor(10 * time.Millisecond)
-	}
-	isOutage = false
-	for range 50 {
-		source.runFor(10 * time.Millisecond)
-		require.Less(t, getLag(), 3*roundInterval)
-	}
+	runWithEachFaultResponse(t, func(t *testing.T, source *backupCluster) {
+		stores := source.restartWithSeparateStores()
+		for _, running := range source.machines {
+			running.process.SetTaskLatency(env.TaskBackup, simenv.Latency{Max: time.Millisecond})
+		}
+		source.runFor(time.Second)
+		leader, isOutage := source.findLeadingMachine(firstShard), true
+		for _, running := range source.machines {
+			stores[running].refusesWrite = func(string) bool { return isOutage || running == leader }
+		}
+		getLag := func() time.Duration { return source.getBackupLag(keyspan.Span{End: []byte{0}}) }
+		for getLag() < 2*roundInterval {
+			source.runFor(10 * time.Millisecond)
+		}
+		isOutage = false
+		for range 50 {
+			source.runFor(10 * time.Millisecond)
+			require.Less(t, getLag(), 3*roundInterval)
+		}
+	})
 }

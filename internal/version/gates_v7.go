@@ -22,4 +22,6 @@ const (
 	UndoHolds Gate = 7
 	// StoredReceiptStates lets receipts store the states for which the directory kept watermarks with spans.
 	StoredReceiptStates Gate = 7
+	// SubstituteWriters lets a follower write the backup files of a leader that cannot, which then keeps its leaderships.
+	SubstituteWriters Gate = 7
 )

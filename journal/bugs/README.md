@@ -34,7 +34,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [The merge of a deleted bound copies the rows of a later purge](bound-merge-copies-purged-rows.md) | fixed |
 | [The merge of a purged bound moves new rows to fewer voters](bound-merge-lowers-voter-count.md) | fixed |
 | [One unflushed live row keeps a purge from freeing a nearly full disk](buffered-row-blocks-reclamation.md) | fixed |
-| [Nodes hand over their leaderships if the whole repository fails twice within a second](cached-probe-restricts-node.md) | open |
+| [Nodes hand over their leaderships if the whole repository fails twice within a second](cached-probe-restricts-node.md) | partly fixed |
 | [A hold or administration call took effect after its caller's revocation](call-after-revocation.md) | fixed |
 | [Close did not end calls on holds, seals and receipts](calls-after-close.md) | fixed |
 | [Reads that reached their deadline leaked the response budget](cancelled-read-leak.md) | fixed |

@@ -1,10 +1,10 @@
 # Nodes hand over their leaderships if the whole repository fails twice within a second
 
-State: open
+State: partly fixed
 
 - Group: Slow operations
 - Trigger: The whole repository fails, works for under a second, and fails again
-- Effect: Some nodes hand over their leaderships, and warn that they cannot write
+- Effect: Some nodes warn that they cannot write, and bases in progress can restart
 - Workaround: None
 
 **Found by:** a model tester of the fixes for the backups' ledger. Release 0.12.0 has it too.
@@ -14,7 +14,7 @@ That causes needless elections and a false warning, and loses nothing.
 
 **Cause:** A peer answers with a probe that is up to 2 s old, so its success can precede the second outage.
 
-**Fix:** An attempt made peers answer only with a new probe. That passed this test, and those of handovers and of the ledger. It was not kept: by reading, a peer with a probe in flight then needs two within 2 s,
+**Fix:** From cluster version 7, [no leader moves](../substitute-writers.md). The false detection remains. An attempt made peers answer only with a new probe. That passed this test, and those of handovers and of the ledger. It was not kept: by reading, a peer with a probe in flight then needs two within 2 s,
 so with calls of about a second, a node with a real fault could keep its leaderships, and [lose the backups' bound](slow-calls-delay-ledger.md).
 
 **Test:** The expected failure `TestRepeatedOutagesOfTheWholeRepositoryRestrictNoNode` in `internal/simulation`.

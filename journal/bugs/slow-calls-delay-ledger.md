@@ -3,7 +3,7 @@
 State: partly fixed
 
 - Group: Lost data and wrong answers
-- Trigger: The repository refuses the segments of the directory's leader, and its successor's first calls take about 20 s in total
+- Trigger: The repository refuses the segments of the directory's leader, and its substitute's first calls take about 20 s in total
 - Effect: The ledger lags over 30 s, so the loss of the cluster then can lose older purges
 - Workaround: Repair the node that `status` names
 
@@ -27,7 +27,7 @@ If the cluster is lost then, the default restore can be refused, and one with `-
 No bound holds for every latency of the repository, because an append must follow a load.
 In the simulation, whose consensus is 20 times slower relative to the intervals, two calls of 9 s still give 31 s instead of 37 s.
 
-Two further steps were not built. A handover without the 3 s wait would restrict a node for a minute after two failed requests. A second survey in each round would gain 2 s, and double the messages to all shards.
+A [substitute](../substitute-writers.md) replaces the handover from cluster version 7, but also loads the ledger first. Two further steps were not built. A handover without the 3 s wait would restrict a node for a minute after two failed requests. A second survey in each round would gain 2 s, and double the messages to all shards.
 
 **Test:** `TestLoadReadsTheSegmentsThroughTheHeadConcurrently` in `internal/backup/repository`. `TestHandoverLeavesTheLedgerTimeForTwoSlowCalls`, `TestRefusedSegmentCausesAHandoverWithoutLoadingTheLedger`
 and `TestLedgerCatchesUpAfterASlowCall` in `internal/simulation`. `TestLedgerKeepsItsBoundIfSlowCallsFollowAHandover` is expected to fail.

@@ -958,6 +958,61 @@ func (x *ChangeProgress) GetPieces() []*Piece {
 	return nil
 }
 
+// Substitution replaces the sender's previous one. It is repeated while it has either field.
+type Substitution struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why the sender cannot write to the repository.
+	Error *tidemarkpb.Error `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// In ascending order: the sender's shards whose files the recipient should write.
+	ShardIds      []uint64 `protobuf:"varint,2,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Substitution) Reset() {
+	*x = Substitution{}
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Substitution) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Substitution) ProtoMessage() {}
+
+func (x *Substitution) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Substitution.ProtoReflect.Descriptor instead.
+func (*Substitution) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Substitution) GetError() *tidemarkpb.Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *Substitution) GetShardIds() []uint64 {
+	if x != nil {
+		return x.ShardIds
+	}
+	return nil
+}
+
 var File_internal_backup_backuppb_work_proto protoreflect.FileDescriptor
 
 const file_internal_backup_backuppb_work_proto_rawDesc = "" +
@@ -1043,7 +1098,10 @@ const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\akey_ids\x18\x04 \x03(\tR\x06keyIds\"h\n" +
 	"\x0eChangeProgress\x12#\n" +
 	"\rattachment_id\x18\x01 \x01(\x06R\fattachmentId\x121\n" +
-	"\x06pieces\x18\x02 \x03(\v2\x19.tidemark.backup.v1.PieceR\x06piecesB6Z4github.com/wilvane/tidemark/internal/backup/backuppbb\x06proto3"
+	"\x06pieces\x18\x02 \x03(\v2\x19.tidemark.backup.v1.PieceR\x06pieces\"U\n" +
+	"\fSubstitution\x12(\n" +
+	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12\x1b\n" +
+	"\tshard_ids\x18\x02 \x03(\x04R\bshardIdsB6Z4github.com/wilvane/tidemark/internal/backup/backuppbb\x06proto3"
 
 var (
 	file_internal_backup_backuppb_work_proto_rawDescOnce sync.Once
@@ -1057,7 +1115,7 @@ func file_internal_backup_backuppb_work_proto_rawDescGZIP() []byte {
 	return file_internal_backup_backuppb_work_proto_rawDescData
 }
 
-var file_internal_backup_backuppb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_backup_backuppb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_backup_backuppb_work_proto_goTypes = []any{
 	(*Attachment)(nil),                       // 0: tidemark.backup.v1.Attachment
 	(*DetachedRepositories)(nil),             // 1: tidemark.backup.v1.DetachedRepositories
@@ -1070,44 +1128,46 @@ var file_internal_backup_backuppb_work_proto_goTypes = []any{
 	(*WorkRequest)(nil),                      // 8: tidemark.backup.v1.WorkRequest
 	(*WorkResponse)(nil),                     // 9: tidemark.backup.v1.WorkResponse
 	(*ChangeProgress)(nil),                   // 10: tidemark.backup.v1.ChangeProgress
-	(*tidemarkpb.BackupStatus)(nil),          // 11: tidemark.v1.BackupStatus
-	(*directorypb.Watermarks)(nil),           // 12: tidemark.directory.v1.Watermarks
-	(*tidemarkpb.Span)(nil),                  // 13: tidemark.v1.Span
-	(*Run)(nil),                              // 14: tidemark.backup.v1.Run
-	(*tidemarkpb.StaleSpan)(nil),             // 15: tidemark.v1.StaleSpan
-	(*tidemarkpb.Restore)(nil),               // 16: tidemark.v1.Restore
-	(*tidemarkpb.RestoreClusterRequest)(nil), // 17: tidemark.v1.RestoreClusterRequest
-	(*LostPeriod)(nil),                       // 18: tidemark.backup.v1.LostPeriod
-	(*tidemarkpb.Error)(nil),                 // 19: tidemark.v1.Error
-	(*Piece)(nil),                            // 20: tidemark.backup.v1.Piece
+	(*Substitution)(nil),                     // 11: tidemark.backup.v1.Substitution
+	(*tidemarkpb.BackupStatus)(nil),          // 12: tidemark.v1.BackupStatus
+	(*directorypb.Watermarks)(nil),           // 13: tidemark.directory.v1.Watermarks
+	(*tidemarkpb.Span)(nil),                  // 14: tidemark.v1.Span
+	(*Run)(nil),                              // 15: tidemark.backup.v1.Run
+	(*tidemarkpb.StaleSpan)(nil),             // 16: tidemark.v1.StaleSpan
+	(*tidemarkpb.Restore)(nil),               // 17: tidemark.v1.Restore
+	(*tidemarkpb.RestoreClusterRequest)(nil), // 18: tidemark.v1.RestoreClusterRequest
+	(*LostPeriod)(nil),                       // 19: tidemark.backup.v1.LostPeriod
+	(*tidemarkpb.Error)(nil),                 // 20: tidemark.v1.Error
+	(*Piece)(nil),                            // 21: tidemark.backup.v1.Piece
 }
 var file_internal_backup_backuppb_work_proto_depIdxs = []int32{
-	11, // 0: tidemark.backup.v1.Attachment.status:type_name -> tidemark.v1.BackupStatus
-	12, // 1: tidemark.backup.v1.Attachment.cleared:type_name -> tidemark.directory.v1.Watermarks
+	12, // 0: tidemark.backup.v1.Attachment.status:type_name -> tidemark.v1.BackupStatus
+	13, // 1: tidemark.backup.v1.Attachment.cleared:type_name -> tidemark.directory.v1.Watermarks
 	2,  // 2: tidemark.backup.v1.DetachedRepositories.repositories:type_name -> tidemark.backup.v1.DetachedRepository
-	13, // 3: tidemark.backup.v1.RestorePart.span:type_name -> tidemark.v1.Span
-	14, // 4: tidemark.backup.v1.RestorePart.base:type_name -> tidemark.backup.v1.Run
-	14, // 5: tidemark.backup.v1.RestorePart.changes:type_name -> tidemark.backup.v1.Run
+	14, // 3: tidemark.backup.v1.RestorePart.span:type_name -> tidemark.v1.Span
+	15, // 4: tidemark.backup.v1.RestorePart.base:type_name -> tidemark.backup.v1.Run
+	15, // 5: tidemark.backup.v1.RestorePart.changes:type_name -> tidemark.backup.v1.Run
 	5,  // 6: tidemark.backup.v1.RestorePart.rollbacks:type_name -> tidemark.backup.v1.Rollback
 	4,  // 7: tidemark.backup.v1.RestorePart.writer_ends:type_name -> tidemark.backup.v1.WriterEnd
-	15, // 8: tidemark.backup.v1.PlanPage.stale_spans:type_name -> tidemark.v1.StaleSpan
-	16, // 9: tidemark.backup.v1.RestoreRecord.restore:type_name -> tidemark.v1.Restore
-	13, // 10: tidemark.backup.v1.RestoreRecord.finished_spans:type_name -> tidemark.v1.Span
-	17, // 11: tidemark.backup.v1.RestoreRecord.request:type_name -> tidemark.v1.RestoreClusterRequest
-	18, // 12: tidemark.backup.v1.RestoreRecord.earlier_lost_periods:type_name -> tidemark.backup.v1.LostPeriod
-	14, // 13: tidemark.backup.v1.WorkRequest.write_base:type_name -> tidemark.backup.v1.Run
-	14, // 14: tidemark.backup.v1.WorkRequest.verify_files:type_name -> tidemark.backup.v1.Run
+	16, // 8: tidemark.backup.v1.PlanPage.stale_spans:type_name -> tidemark.v1.StaleSpan
+	17, // 9: tidemark.backup.v1.RestoreRecord.restore:type_name -> tidemark.v1.Restore
+	14, // 10: tidemark.backup.v1.RestoreRecord.finished_spans:type_name -> tidemark.v1.Span
+	18, // 11: tidemark.backup.v1.RestoreRecord.request:type_name -> tidemark.v1.RestoreClusterRequest
+	19, // 12: tidemark.backup.v1.RestoreRecord.earlier_lost_periods:type_name -> tidemark.backup.v1.LostPeriod
+	15, // 13: tidemark.backup.v1.WorkRequest.write_base:type_name -> tidemark.backup.v1.Run
+	15, // 14: tidemark.backup.v1.WorkRequest.verify_files:type_name -> tidemark.backup.v1.Run
 	3,  // 15: tidemark.backup.v1.WorkRequest.find_first_key:type_name -> tidemark.backup.v1.RestorePart
 	3,  // 16: tidemark.backup.v1.WorkRequest.restore_rows:type_name -> tidemark.backup.v1.RestorePart
 	7,  // 17: tidemark.backup.v1.WorkRequest.record:type_name -> tidemark.backup.v1.RestoreRecord
-	19, // 18: tidemark.backup.v1.WorkResponse.error:type_name -> tidemark.v1.Error
-	14, // 19: tidemark.backup.v1.WorkResponse.run:type_name -> tidemark.backup.v1.Run
-	20, // 20: tidemark.backup.v1.ChangeProgress.pieces:type_name -> tidemark.backup.v1.Piece
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 18: tidemark.backup.v1.WorkResponse.error:type_name -> tidemark.v1.Error
+	15, // 19: tidemark.backup.v1.WorkResponse.run:type_name -> tidemark.backup.v1.Run
+	21, // 20: tidemark.backup.v1.ChangeProgress.pieces:type_name -> tidemark.backup.v1.Piece
+	20, // 21: tidemark.backup.v1.Substitution.error:type_name -> tidemark.v1.Error
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_work_proto_init() }
@@ -1122,7 +1182,7 @@ func file_internal_backup_backuppb_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_backup_backuppb_work_proto_rawDesc), len(file_internal_backup_backuppb_work_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
