@@ -18,15 +18,11 @@ import (
 
 // These are utilizations of a node, in ascending order. The gaps between them are the controller's hysteresis.
 const (
-	// candidateUtilization bounds the predicted utilization of a new primary.
-	candidateUtilization = 0.3
-	// maxPrimaryUtilization makes a primary resign. At five times the requests it would reach fullUtilization.
-	maxPrimaryUtilization = 0.4
-	// roomUtilization bounds the predicted utilization of a node that takes a leadership from a less busy one.
+	// roomUtilization bounds the predicted utilization of a new primary, and of a node that takes a leadership from a less busy one.
 	roomUtilization = 0.6
 	// surgeUtilization is that from which a node needs all of its cell's capacity.
 	surgeUtilization = 0.65
-	// highUtilization makes a node shed to much less busy peers.
+	// highUtilization makes a primary resign, and another node shed to much less busy peers.
 	highUtilization = 0.75
 	// burstUtilization is that of a sample which counts as a burst at any request rate.
 	burstUtilization = 0.85
@@ -38,7 +34,9 @@ const (
 	// loadElasticity is the exponent with which a loop's utilization follows its request rate. Batching keeps it below 1.
 	loadElasticity = 0.5
 	// These are the time constants of the moving averages.
-	utilizationTime, slownessTime = 2 * time.Second, 5 * time.Second
+	utilizationTime, slownessTime, reserveDecayTime = 2 * time.Second, 5 * time.Second, 2 * time.Minute
+	// A primary keeps reservePerSteal times the share that its host steals unused, and at most maxStallReserve.
+	reservePerSteal, maxStallReserve = 7, 0.35
 	// A mean loop delay of slowLoopDelay counts as a slowness of 1, like a host that takes all of the time.
 	slowLoopDelay = 20 * time.Millisecond
 
@@ -107,6 +105,9 @@ func (view View) findPrimary(cell placement.Copyset) (primary Node) {
 type Controller struct {
 	report     liveness.LeaderReport
 	burstScore float64
+	// stolenShare is a moving average. stallReserve follows its peaks, and is the utilization that the node keeps unused as a
+	// primary: a busy loop needs longer to catch up after its host has stalled it. See journal/room-for-a-burst.md.
+	stolenShare, stallReserve float64
 	// primaryID is that of the own cell at updateTime, and primaryTime when the cell last ceased to be spread.
 	primaryID               identity.NodeID
 	updateTime, primaryTime time.Duration
@@ -158,6 +159,8 @@ func (controller *Controller) AddSample(sample liveness.Sample, rateFactor float
 	report.Utilization += (max(sample.Utilization, sample.WorkerUtilization) - report.Utilization) * liveness.HeartbeatInterval.Seconds() / utilizationTime.Seconds()
 	slowness := sample.StolenShare + min(1, sample.LoopDelay.Seconds()/slowLoopDelay.Seconds())
 	report.Slowness += (slowness - report.Slowness) * getWeight(slownessTime)
+	controller.stolenShare += (sample.StolenShare - controller.stolenShare) * getWeight(slownessTime)
+	controller.stallReserve = max(controller.stallReserve*(1-getWeight(reserveDecayTime)), min(reservePerSteal*controller.stolenShare, maxStallReserve))
 	switch {
 	case sample.Utilization >= surgeUtilization && rateFactor >= surgeFactor:
 		controller.burstScore += surgeScore
@@ -181,7 +184,7 @@ func (controller *Controller) Update(now time.Duration, view View) (hasChanged b
 	controller.updateStarvation(view, elapsed)
 	switch own, primary := view.GetNode(view.NodeID), view.findPrimary(cell); {
 	case primary.ID == own.ID:
-		if controller.burstScore >= maxBurstScore || own.Utilization > maxPrimaryUtilization || controller.isRepairing {
+		if controller.burstScore >= maxBurstScore || own.Utilization+controller.stallReserve > highUtilization || controller.isRepairing {
 			controller.report.Claim = 0
 		}
 	case primary.ID != 0:
@@ -257,7 +260,7 @@ func (controller *Controller) findCandidate(view View) identity.NodeID {
 	if getShare(candidate) < 0.5/float64(len(members)) { // Its utilization says little about the cost of leading.
 		reference = slices.MaxFunc(members, func(left, right Node) int { return cmp.Compare(getShare(left), getShare(right)) })
 	}
-	if reference.Utilization/math.Pow(getShare(reference), loadElasticity) > candidateUtilization {
+	if reference.Utilization/math.Pow(getShare(reference), loadElasticity)+controller.stallReserve > roomUtilization {
 		controller.roomTime = controller.updateTime
 	}
 	holdTime := minHoldTime

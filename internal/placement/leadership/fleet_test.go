@@ -10,9 +10,6 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-// primaryLoadFactor is a load at which a primary has room for five times its requests. At the normal load it has not.
-const primaryLoadFactor = 0.2
-
 // newSettledModel returns a model that has been idle, and then under loadFactor for a minute.
 func newSettledModel(nodeCount, shardsPerNode int, stolenShares [][]float64, loadFactor float64) *model {
 	model := newModel(nodeCount, shardsPerNode, stolenShares)
@@ -23,7 +20,7 @@ func newSettledModel(nodeCount, shardsPerNode int, stolenShares [][]float64, loa
 
 func TestFleetWithRecordedStealIsStableFromIdleToOverload(t *testing.T) {
 	for _, test := range []struct{ loadFactor, maxTransferRate, minConcentratedShare float64 }{
-		{0, 0, 0}, {0.1, 5, 0.99}, {primaryLoadFactor, 5, 0.85}, {1, 5, 0}, {2.1, 10, 0}, {5, 30, 0}, {10, 0, 0},
+		{0, 0, 0}, {0.1, 5, 0.99}, {0.2, 5, 0.85}, {1, 5, 0}, {2.1, 10, 0}, {5, 30, 0}, {10, 0, 0},
 	} {
 		t.Run(fmt.Sprint(test.loadFactor), func(t *testing.T) {
 			t.Parallel()
@@ -56,29 +53,34 @@ func (model *model) getPrimary(cellMember identity.NodeID) *modelNode {
 
 func TestBurstSpreadsEachCellWithinASecond(t *testing.T) {
 	for _, shardsPerNode := range []int{8, 75} {
-		model := newSettledModel(30, shardsPerNode, nil, primaryLoadFactor)
+		model := newSettledModel(30, shardsPerNode, nil, 1)
 		assert.Equal(t, 1.0, model.getHighestShare())
-		model.measure(5, time.Second) // This is 25 times the previous load.
-		assert.Less(t, model.getHighestShare(), 0.5)
-		assert.Less(t, model.measure(5, 10*time.Second).saturatedShare, 0.001)
-		model.measure(primaryLoadFactor, time.Minute)
+		model.measure(5, time.Second)
+		assert.Less(t, model.getHighestShare(), 0.45)
+		assert.Zero(t, model.measure(5, 10*time.Second).saturatedShare)
+		model.measure(1, time.Minute)
 		assert.Equal(t, 1.0, model.getHighestShare())
 	}
 }
 
-func TestCellIsSpreadUnlessItsPrimaryHasRoomForFiveTimesItsLoad(t *testing.T) {
-	model := newSettledModel(30, 8, nil, primaryLoadFactor)
-	burst := model.measure(5*primaryLoadFactor, time.Minute)
-	assert.Zero(t, burst.saturatedShare)
-	assert.Less(t, model.getHighestShare(), 0.45)
-	assert.Zero(t, model.measure(1, 20*time.Minute).concentratedShare)
+func TestBusyCellIsSpreadWhileItsHostsStealTime(t *testing.T) {
+	model := newSettledModel(30, 8, nil, 1)
+	for _, test := range []struct{ stolenShare, expectedShare float64 }{{0.01, 1}, {0.06, 0}, {0, 1}} {
+		for _, node := range model.nodes {
+			node.stolenShares = []float64{test.stolenShare}
+		}
+		model.measure(1, 10*time.Minute)
+		result := model.measure(1, time.Minute)
+		assert.InDelta(t, test.expectedShare, result.concentratedShare, 0.001, "stolen share %v", test.stolenShare)
+		assert.Zero(t, result.transferRate)
+	}
 }
 
 func TestRecurringBurstsKeepTheCellsSpread(t *testing.T) {
-	model := newSettledModel(30, 8, nil, primaryLoadFactor)
+	model := newSettledModel(30, 8, nil, 1)
 	for index := range 10 {
 		burst := model.measure(5, 5*time.Second)
-		model.measure(primaryLoadFactor, 55*time.Second)
+		model.measure(1, 55*time.Second)
 		assert.Equal(t, index < 3, burst.concentratedShare > 0, "burst %d", index)
 	}
 }
@@ -106,14 +108,14 @@ func TestIdleShardsLeaveOnlyANodeWithoutCapacity(t *testing.T) {
 }
 
 func TestDrainedPrimaryKeepsItsShardsInTheCellAndGetsNoneBack(t *testing.T) {
-	model := newSettledModel(30, 8, nil, primaryLoadFactor)
+	model := newSettledModel(30, 8, nil, 1)
 	primary := model.getPrimary(1)
 	shardCount := len(primary.shards)
 	primary.Capacity = 0
-	model.measure(primaryLoadFactor, 15*time.Second)
+	model.measure(1, 15*time.Second)
 	assert.Len(t, model.getPrimary(1).shards, shardCount)
 	primary.Capacity = 4
-	assert.Zero(t, model.measure(primaryLoadFactor, time.Minute).transferRate)
+	assert.Zero(t, model.measure(1, time.Minute).transferRate)
 }
 
 func TestNodeGetsNoLeadershipWhileItCatchesUp(t *testing.T) {
