@@ -109,6 +109,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Restart: reading the log once](restart-replay.md)
 - [Snapshots as stored blocks](snapshot-blocks.md)
 - [Pacing snapshots by latency](snapshot-pacing.md)
+- [Snapshots as table files](file-snapshots.md)
 - [Checks of size and age](size-and-age.md)
 - [Asynchronous direct writes of the log](direct-log-writes.md)
 - [Compressing log entries](entry-compression.md)

@@ -315,7 +315,11 @@ func (model *model) installSnapshot(shard *modelShard) error {
 	if shard.checkpoint != nil && shard.checkpointCount%2 == 0 {
 		openSnapshot = shard.checkpoint.OpenSnapshot
 	}
-	tree, err := copyFromReader(shard.tree, openSnapshot(), model.engine, 1<<model.random.IntN(16))
+	reader := openSnapshot()
+	if reader.checkpoint.tree == nil && model.engine.boundsTables.Load() && model.random.IntN(3) > 0 {
+		reader.SendTables(1 << model.random.IntN(20))
+	}
+	tree, err := copyFromReader(shard.tree, reader, model.engine, 1<<model.random.IntN(16))
 	if err != nil {
 		return err
 	}

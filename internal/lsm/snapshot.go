@@ -13,7 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
-// A snapshot is a checkpoint without its garbage: first the tombstones, then the entries. A chunk is
+// A snapshot has a checkpoint's tombstones, and then either its tables, or its merged entries without the garbage. A chunk is
 //
 //	CRC-32C of the rest (4) | version (1) | kind (1) | sequence (8) | GC threshold (8) | delete threshold (8) | payload
 const (
@@ -26,6 +26,8 @@ const (
 	chunkLastEntries = 3
 	chunkBlocks      = 4 // The payload is the output of a table.StreamEncoder.
 	chunkLastBlocks  = 5
+	chunkTables      = 6 // The payload is the output of a tableEncoder.
+	chunkLastTables  = 7
 
 	// maxChunkExpansion bounds a chunk's records over its size limit, and so the duration of its tasks.
 	maxChunkExpansion = 8
@@ -42,10 +44,12 @@ type SnapshotReader struct {
 	base       *version
 	checkpoint Checkpoint
 	tombstones []tombstone.Tombstone
-	entries    *garbageFilter
-	encoder    table.StreamEncoder
-	sequence   uint64
-	isClosed   bool
+	// After the first chunk, exactly one of entries and tables is set.
+	entries  *garbageFilter
+	tables   *tableEncoder
+	encoder  table.StreamEncoder
+	sequence uint64
+	isClosed bool
 }
 
 // OpenSnapshot pins the last published checkpoint, without I/O. It returns nil after Close.
@@ -85,7 +89,9 @@ func (reader *SnapshotReader) ReadChunk(maxBytes int) (chunk []byte, isLast bool
 	if reader.isClosed {
 		return nil, false, errors.New("read snapshot: the reader is closed")
 	}
-	if reader.entries == nil {
+	if reader.tables != nil && reader.sequence == 0 {
+		reader.tombstones = listTombstonesAbove(checkpoint.tombstones, hlc.Timestamp(base.record.TombstonesDroppedThrough))
+	} else if reader.tables == nil && reader.entries == nil {
 		span := reader.GetSpan()
 		if !span.Equal(base.span) {
 			checkpoint.tombstones = checkpoint.tombstones.Clip(span)
@@ -99,18 +105,26 @@ func (reader *SnapshotReader) ReadChunk(maxBytes int) (chunk []byte, isLast bool
 	for _, live := range base.tables {
 		rawBytes += live.file.RawBytes
 	}
-	chunk = append(make([]byte, 4, chunkHeaderBytes+min(uint64(maxBytes), 2*rawBytes)), snapshotVersion, chunkBlocks)
+	chunk = append(make([]byte, 4, chunkHeaderBytes+min(uint64(maxBytes), 2*rawBytes)), snapshotVersion, 0)
 	chunk = binary.LittleEndian.AppendUint64(chunk, reader.sequence)
 	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(checkpoint.gcThreshold))
 	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(checkpoint.deleteThreshold))
-	if len(reader.tombstones) > 0 {
-		chunk = reader.appendTombstones(chunk, maxBytes)
-		chunk[5] = chunkTombstones
-	} else if chunk, isLast = reader.appendEntries(chunk, maxBytes); isLast {
-		chunk[5] = chunkLastBlocks
+	var kind byte
+	switch {
+	case len(reader.tombstones) > 0:
+		kind, chunk = chunkTombstones, reader.appendTombstones(chunk, maxBytes)
+	case reader.tables != nil:
+		kind = chunkTables
+		chunk, isLast, err = reader.tables.appendParts(chunk, maxBytes)
+	default:
+		chunk, isLast = appendBlockStream(&reader.encoder, chunk, maxBytes, reader.entries.nextEntry, reader.takeBlock)
+		kind, err = chunkBlocks, reader.entries.err
 	}
-	if err := reader.entries.err; err != nil {
+	if err != nil {
 		return nil, false, err
+	}
+	if chunk[5] = kind; isLast {
+		chunk[5]++ // The kind of a last chunk follows that of the others.
 	}
 	reader.sequence++
 	binary.LittleEndian.PutUint32(chunk, crc32.Checksum(chunk[4:], checksumTable))
@@ -128,18 +142,22 @@ func (reader *SnapshotReader) appendTombstones(chunk []byte, maxBytes int) []byt
 	return chunk
 }
 
-func (reader *SnapshotReader) appendEntries(chunk []byte, maxBytes int) (_ []byte, isLast bool) {
-	encoder := &reader.encoder
+// appendBlockStream appends the results of nextEntry up to about maxBytes. takeBlock returns the stored block that the
+// last entry starts, if it is below remainingBytes and the snapshot needs all its entries unchanged.
+func appendBlockStream(encoder *table.StreamEncoder, chunk []byte, maxBytes int, nextEntry func() *table.Entry,
+	takeBlock func(remainingBytes int) (table.WholeBlock, bool)) (_ []byte, isLast bool) {
 	encoder.Output = chunk
 	for recordBytes := 0; recordBytes/maxChunkExpansion <= maxBytes; {
-		entry := reader.entries.nextEntry()
+		entry := nextEntry()
 		if entry == nil {
 			isLast = true
 			break
 		}
-		storedBytes, addedBytes := reader.copyBlock(maxBytes - encoder.GetSize())
-		if addedBytes == 0 {
-			storedBytes, addedBytes = entry.GetRecordSize(), entry.GetRecordSize()
+		storedBytes, addedBytes := entry.GetRecordSize(), entry.GetRecordSize()
+		if whole, isTaken := takeBlock(maxBytes - encoder.GetSize()); isTaken {
+			storedBytes, addedBytes = whole.GetSizes()
+			encoder.AddBlock(whole)
+		} else {
 			encoder.AddEntry(entry)
 		}
 		recordBytes += addedBytes
@@ -153,19 +171,14 @@ func (reader *SnapshotReader) appendEntries(chunk []byte, maxBytes int) (_ []byt
 	return chunk, isLast
 }
 
-// copyBlock adds the stored block that the last entry starts, if it is below maxBytes and the snapshot
-// needs all its entries unchanged. It returns the block's sizes, or zeros.
-func (reader *SnapshotReader) copyBlock(maxBytes int) (storedBytes, recordBytes int) {
+// takeBlock is the argument of appendBlockStream for the merged entries.
+func (reader *SnapshotReader) takeBlock(remainingBytes int) (table.WholeBlock, bool) {
 	whole, isFound := reader.entries.findWholeBlock()
 	if !isFound {
-		return 0, 0
+		return whole, false
 	}
-	storedBytes, recordBytes = whole.GetSizes()
-	if storedBytes >= maxBytes || !reader.entries.keepBlock(whole) {
-		return 0, 0
-	}
-	reader.encoder.AddBlock(whole)
-	return storedBytes, recordBytes
+	storedBytes, _ := whole.GetSizes()
+	return whole, storedBytes < remainingBytes && reader.entries.keepBlock(whole)
 }
 
 // Close releases the checkpoint. It does no I/O, and may be called again.
@@ -177,16 +190,18 @@ func (reader *SnapshotReader) Close() {
 	if reader.entries != nil {
 		_ = reader.entries.close() // ReadChunk has returned the error.
 	}
+	reader.tables.closeCursor()
 	reader.base.releaseVersion()
 }
 
 // SnapshotWriter receives a snapshot. Its methods must not overlap.
 type SnapshotWriter struct {
-	spec            TreeSpec
-	builder         tableBuilder
-	deleteThreshold hlc.Timestamp
-	tombstones      []tombstone.Tombstone
-	decoder         table.StreamDecoder
+	spec                         TreeSpec
+	builder                      tableBuilder
+	gcThreshold, deleteThreshold hlc.Timestamp
+	received                     tableDecoder
+	tombstones                   []tombstone.Tombstone
+	decoder                      table.StreamDecoder
 	// previous is the last entry, without its value.
 	previous   table.Entry
 	sequence   uint64
@@ -224,19 +239,29 @@ func (writer *SnapshotWriter) decodeChunk(chunk []byte) error {
 	}
 	threshold := hlc.Timestamp(binary.LittleEndian.Uint64(chunk[14:]))
 	if writer.sequence == 0 {
-		writer.builder.gcThreshold, writer.builder.erasedThrough = threshold, threshold
+		writer.gcThreshold, writer.builder.gcThreshold, writer.builder.erasedThrough = threshold, threshold, threshold
 		writer.deleteThreshold = hlc.Timestamp(binary.LittleEndian.Uint64(chunk[22:]))
 	}
-	if sequence := binary.LittleEndian.Uint64(chunk[6:]); sequence != writer.sequence || threshold != writer.builder.gcThreshold || writer.isComplete {
+	if sequence := binary.LittleEndian.Uint64(chunk[6:]); sequence != writer.sequence || threshold != writer.gcThreshold || writer.isComplete {
 		return fmt.Errorf("%w: unexpected chunk with sequence %d and GC threshold %d", ErrCorruption, sequence, threshold)
 	}
 	kind := chunk[5]
 	err := writer.writePayload(kind, chunk[chunkHeaderBytes:])
-	writer.isComplete = kind == chunkLastEntries || kind == chunkLastBlocks
-	if err == nil && writer.isComplete {
-		writer.tables, err = writer.builder.finishTables()
+	writer.isComplete = kind == chunkLastEntries || kind == chunkLastBlocks || kind == chunkLastTables
+	if err != nil || !writer.isComplete {
+		return err
 	}
-	return err
+	return writer.finishTables()
+}
+
+func (writer *SnapshotWriter) finishTables() (err error) {
+	if writer.received.isCopyingFile {
+		return fmt.Errorf("%w: the last table has no footer", ErrCorruption)
+	}
+	if writer.tables, err = writer.builder.finishTables(); err != nil {
+		return err
+	}
+	return checkReceivedTables(writer.tables, writer.spec.Span)
 }
 
 func (writer *SnapshotWriter) writePayload(kind byte, payload []byte) error {
@@ -249,6 +274,8 @@ func (writer *SnapshotWriter) writePayload(kind byte, payload []byte) error {
 		return writer.writeEntries(payload)
 	case chunkBlocks, chunkLastBlocks:
 		return writer.writeBlocks(payload)
+	case chunkTables, chunkLastTables:
+		return writer.writeParts(payload)
 	default:
 		return fmt.Errorf("%w: unknown chunk kind %d", ErrCorruption, kind)
 	}
@@ -319,9 +346,10 @@ func (writer *SnapshotWriter) Install() (*Tree, error) {
 		return nil, fmt.Errorf("install a snapshot of shard %d: the last chunk is missing after %d chunks", writer.spec.ShardID, writer.sequence)
 	}
 	engine.retireTree(writer.spec.ShardID)
-	change := writer.spec.makeChange(manifestpb.ChangeKind_CHANGE_KIND_REPLACE, writer.builder.gcThreshold, writer.deleteThreshold)
+	change := writer.spec.makeChange(manifestpb.ChangeKind_CHANGE_KIND_REPLACE, writer.gcThreshold, writer.deleteThreshold)
 	change.Checkpoint.TombstoneBatches = encodeTombstones(writer.tombstones)
-	staged := engine.stageVersion(nil, change, writer.tables, buildIndex(writer.tombstones))
+	change.Checkpoint.ShadowedFrom = writer.received.source.GetShadowedFrom()
+	staged := engine.stageVersion(writer.received.source, change, writer.tables, buildIndex(writer.tombstones))
 	if err := engine.commitVersions(staged); err != nil {
 		return nil, err
 	}

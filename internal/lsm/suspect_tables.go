@@ -19,6 +19,9 @@ func (engine *Engine) ListTableNumbers(shardID identity.ShardID) (numbers []uint
 	return numbers
 }
 
+// ListTableNumbers is that method of the engine for the tree's shard.
+func (tree *Tree) ListTableNumbers() []uint64 { return tree.engine.ListTableNumbers(tree.shardID) }
+
 func (engine *Engine) hasSuspectTable(record *manifestpb.Checkpoint) bool {
 	return slices.ContainsFunc(record.Tables, func(reference *manifestpb.Table) bool {
 		return slices.Contains(engine.options.SuspectTableNumbers, reference.Number)

@@ -75,7 +75,7 @@ func (builder *tableBuilder) prepareTable(key []byte, entryBytes int) error {
 	if builder.writer != nil {
 		return nil
 	}
-	return builder.createTable()
+	return builder.createTable(true)
 }
 
 // addMergedEntry adds the last entry of filter, and perhaps the rest of its block.
@@ -94,14 +94,18 @@ func (builder *tableBuilder) addMergedEntry(filter *garbageFilter, entry *table.
 	return builder.writer.Add(entry)
 }
 
-func (builder *tableBuilder) createTable() (err error) {
+func (builder *tableBuilder) createTable(mayUseSpare bool) (err error) {
 	engine, compression := builder.engine, builder.getCompression()
 	if builder.revised != nil {
 		builder.file = &tableFile{number: builder.revised.number, erasedThrough: builder.erasedThrough}
 		builder.writer, err = engine.tables.ReviseTable(builder.revised.Table, compression)
 	} else {
 		builder.file, builder.maxBytes = engine.files.allocateFile(builder.span, builder.erasedThrough), engine.getMaxTableBytes()
-		id, spare := table.MakeID(engine.tableSalt, builder.file.number), engine.files.takeSpare(min(builder.expectedBytes, builder.maxBytes))
+		id := table.MakeID(engine.tableSalt, builder.file.number)
+		var spare *tableFile
+		if mayUseSpare {
+			spare = engine.files.takeSpare(min(builder.expectedBytes, builder.maxBytes))
+		}
 		if builder.heldFiles = append(builder.heldFiles, builder.file, spare); spare != nil {
 			engine.reusedFileCount.Add(1)
 			builder.writer, err = engine.tables.OverwriteTable(spare.number, builder.file.number, id, compression)
@@ -141,13 +145,17 @@ func (builder *tableBuilder) finishTable(isFull bool) (err error) {
 		return err
 	}
 	builder.file.isBounded = builder.revised == nil && builder.maxBytes != math.MaxInt64
+	builder.addFinishedTable()
+	return nil
+}
+
+func (builder *tableBuilder) addFinishedTable() {
 	if builder.runID == 0 {
 		builder.runID = builder.engine.lastRunID.Add(1)
 	}
 	live := liveTable{file: builder.file, span: builder.file.Span, runID: builder.runID, gcThreshold: builder.gcThreshold}
 	builder.tables, builder.writer = append(builder.tables, live), nil
 	builder.expectedBytes -= builder.file.FileBytes
-	return nil
 }
 
 // finishTables makes the tables durable and returns them.

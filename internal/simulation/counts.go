@@ -66,6 +66,8 @@ func (counts Counts) addNode(process *node.Node) {
 		"store: pages through a visibility index":   uint64(store.Engine.IndexedPageCount),
 		"store: compactions":                        uint64(store.Engine.CompactionCount),
 		"store: snapshots installed":                store.InstalledSnapshots,
+		"store: snapshots of tables":                store.SentTableSnapshots,
+		"store: snapshots from a follower":          store.SentDelegatedSnapshots,
 		"store: replicas removed":                   store.RemovedReplicas,
 		"store: bytes scrubbed":                     store.ScrubbedBytes,
 		"store: corrupt replicas":                   store.CorruptReplicas,

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"path"
 	"slices"
 	"time"
 
@@ -9,10 +10,12 @@ import (
 	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/purge/receipt"
 	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/table"
 )
 
 // observeFirstReport records when the directory has answered a process on the machine's current disk. Until
@@ -105,11 +108,32 @@ func (history *history) listErasedValues(purges []*checker.Write, progress *rece
 
 // checkSnapshotWatermarks checks that a node accounts for the rows of a snapshot from when it accepts the transfer.
 func (cluster *cluster) checkSnapshotWatermarks(receiver *store.Store) {
-	for _, state := range receiver.Snapshots.ListStates() {
-		cluster.counts["checked: watermarks of snapshots"]++
-		if actual := receiver.Watermarks.GetWatermarks().GetLowestIn(state.Descriptor.GetKeySpan()); actual > state.GCThreshold {
-			cluster.reportFailure("erasure: a node has watermark %d, but has accepted a snapshot of shard %d with GC threshold %d",
-				actual, state.Descriptor.Id, state.GCThreshold)
+	for _, incoming := range receiver.Snapshots.ListTransfers() {
+		state, limit := incoming.State, incoming.State.GCThreshold
+		if cluster.counts["checked: watermarks of snapshots"]++; incoming.OfferedBytes > 0 {
+			limit = incoming.ErasedThrough
+		}
+		if actual := receiver.Watermarks.GetWatermarks().GetLowestIn(state.Descriptor.GetKeySpan()); actual > limit {
+			cluster.reportFailure("erasure: a node has watermark %d, but has accepted a snapshot of shard %d with garbage above %d",
+				actual, state.Descriptor.Id, limit)
+		}
+	}
+}
+
+// checkInstalledTables searches the tables that a snapshot has just given a shard for the values that are dead at their own watermark.
+func (cluster *cluster) checkInstalledTables(receiver *machine, id identity.ShardID) {
+	for _, installed := range receiver.node.Store.AppendReplicas(nil) {
+		if installed.GetShardID() != id {
+			continue
+		}
+		tree := installed.GetMachine().GetTree()
+		watermark, numbers := tree.GetErasedThrough(), tree.ListTableNumbers()
+		isDead := cluster.history.listDeadValues(uint64(watermark))
+		for _, name := range receiver.disk.ListFiles() {
+			if number, isTable := table.ParseFileName(path.Base(name)); isTable && slices.Contains(numbers, uint64(number)) {
+				cluster.counts["checked: tables of snapshots"]++
+				cluster.searchFile(receiver, name, isDead, watermark)
+			}
 		}
 	}
 }

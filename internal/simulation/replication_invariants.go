@@ -120,11 +120,16 @@ func (cluster *cluster) observeReplication(observed *machine) {
 		}
 	}
 	resetCount := cluster.replication.resetCount
+	installedCount := uint64(0)
 	observed.process.SetObserver(func(isCycleEnd bool) {
 		if cluster.replication.resetCount == resetCount {
 			observeStep(isCycleEnd)
 		}
 		cluster.checkSnapshotWatermarks(store)
+		if id, count := store.GetLastInstalledSnapshot(); count > installedCount {
+			installedCount = count
+			cluster.checkInstalledTables(observed, id)
+		}
 	})
 	observeStep(true)
 }

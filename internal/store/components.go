@@ -41,6 +41,7 @@ func newStore(options Options) *Store {
 		BytesPerSecond: budgets.SnapshotBytesPerSecond, TransferCount: budgets.SnapshotCount,
 		Loop: options.Loop, Executor: options.Executor, Endpoint: options.Endpoint, Liveness: options.Liveness,
 		Random: options.Random, Logger: options.Logger, HasShard: store.HasShardFiles, OnReadError: store.handleReadError,
+		FindReplica:     replicaSet{store}.FindRunningReplica,
 		PermitsSnapshot: func(id identity.ShardID) bool { return store.Repair.Adoption.PermitsSnapshot(id) },
 	})
 	store.Scrubber = &scheduler.Scrubber{ScrubOptions: scheduler.ScrubOptions{
@@ -78,6 +79,7 @@ func (store *Store) attachStorage() {
 		NodeID: options.NodeID, Loop: options.Loop, Executor: options.Executor, Endpoint: options.Endpoint, Liveness: options.Liveness,
 		Routes: options.Routes, SystemRoutes: options.SystemRoutes, Replicas: store, OnReadError: store.Scrubber.ReportStorageError,
 	}}
+	store.sender.Engine = store.engine
 	store.Snapshots = snapshot.NewReceiver(snapshot.ReceiverOptions{
 		NodeID: options.NodeID, Loop: options.Loop, Executor: options.Executor, Transport: options.Transport, Liveness: options.Liveness,
 		Engine: store.engine, Installer: snapshotInstaller{store}, OnFailure: store.fail,

@@ -79,6 +79,12 @@ func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *store
 	return nil
 }
 
+// AcceptsTables is false if their garbage would reach the disk's reserve, or is due for erasure. A merged snapshot has none.
+func (store snapshotInstaller) AcceptsTables(incoming *snapshot.Incoming, incomingBytes int64) bool {
+	target := store.Erasure.GetTarget(store.options.Clock.GetPhysicalTime())
+	return incoming.ErasedThrough >= min(target, incoming.State.GCThreshold) && uint64(incoming.OfferedBytes+incomingBytes) <= store.Disk.GetUnreservedBytes()
+}
+
 // hasSpaceForReplica reports whether incoming may create a replica. A voter's may end in the reserve, and its kept log counts as free.
 func (store snapshotInstaller) hasSpaceForReplica(incoming *snapshot.Incoming) bool {
 	if !store.Disk.IsFull() || !incoming.State.Descriptor.FindReplica(store.options.NodeID).IsVoter() {
@@ -183,6 +189,7 @@ func (store snapshotInstaller) InstallSnapshot(incoming *snapshot.Incoming, resp
 				incarnation = local.replica.OpenRejoin(true)
 			}
 			store.stats.InstalledSnapshots++
+			store.lastInstalledID = local.id
 			store.Disk.RecordDiskUsage(usage) // A learner's first response must tell its leader if the snapshot has filled the disk.
 			store.startReplica(local, incarnation, childCampaignDelay)
 			if isNew && store.getRecordedDescriptor != nil {
@@ -203,6 +210,11 @@ func (store snapshotInstaller) InstallSnapshot(incoming *snapshot.Incoming, resp
 			}
 		}
 	})
+}
+
+// GetLastInstalledSnapshot returns its shard, and Stats.InstalledSnapshots.
+func (store *Store) GetLastInstalledSnapshot() (identity.ShardID, uint64) {
+	return store.lastInstalledID, store.stats.InstalledSnapshots
 }
 
 // restoreShard undoes an installation that found the disk full. A replica that was stopped for it

@@ -35,6 +35,8 @@ type Stats struct {
 	PageCache shard.PageCacheStats
 
 	SentSnapshots, SentSnapshotBytes, InstalledSnapshots, RemovedReplicas, CorruptReplicas uint64
+	// These are the parts of SentSnapshots that had tables instead of merged rows, and that a follower sent for its leader.
+	SentTableSnapshots, SentDelegatedSnapshots uint64
 	// ScrubbedBytes estimates the table bytes whose checksums were verified in the background.
 	ScrubbedBytes uint64
 	// ResultBytes and TombstoneBytes estimate the memory of the deduplication results and of the range tombstones.
@@ -82,7 +84,9 @@ func (store *Store) GetStats() Stats {
 	stats.Replicas, stats.Log, stats.Engine = store.host.GetStats(), store.log.GetStats(), store.engine.GetStats()
 	stats.PageCache = store.pageCache.GetStats()
 	stats.ResultBytes, stats.TombstoneBytes = store.Scheduler.GetStateMemory()
-	stats.SentSnapshots, stats.SentSnapshotBytes = store.sender.GetSentTotals()
+	sent := store.sender.GetStats()
+	stats.SentSnapshots, stats.SentSnapshotBytes = sent.SentCount, sent.SentBytes
+	stats.SentTableSnapshots, stats.SentDelegatedSnapshots = sent.TablesCount, sent.DelegatedCount
 	stats.ScrubbedBytes = store.Scrubber.GetScrubbedBytes()
 	stats.IsDiskFull = store.Disk.IsFull()
 	stats.DiskTotalBytes, stats.DiskAvailableBytes = store.Disk.GetUsage().TotalBytes, store.Disk.GetUsage().AvailableBytes

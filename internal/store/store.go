@@ -127,6 +127,8 @@ type Store struct {
 	hasFailed     bool
 
 	sender *snapshot.Sender
+	// lastInstalledID is the shard of the last installed snapshot.
+	lastInstalledID identity.ShardID
 
 	nextSweepTime time.Duration
 }
@@ -147,6 +149,7 @@ func Open(options Options) (*Store, error) {
 	options.Transport.Register(transport.ChannelReplica, store.handleMessage)
 	options.Transport.RegisterPrefetcher(transport.ChannelReplica, store.prefetchMessages)
 	store.Snapshots.RegisterHandler(options.Endpoint)
+	store.sender.RegisterHandler(options.Endpoint)
 	store.Verifier.RegisterHandlers()
 	store.Timestamps.RegisterHandler()
 	options.Liveness.Subscribe(store.handlePeerEvent)

@@ -62,7 +62,10 @@ type Writer struct {
 	BypassesPageCache bool
 
 	writtenBytes int64
-	err          error
+	// dirtyBytes were written since the last writeback began. copiedBytes is the length of the blocks that AddFilePiece has stored.
+	dirtyBytes  int
+	copiedBytes int64
+	err         error
 }
 
 // EnableIndexedOrigins makes the indexes of later tables store the origins of loaded versions, by which SkipHidden omits
@@ -236,13 +239,14 @@ func (writer *Writer) writePending() {
 	}
 	if writer.err == nil {
 		_, err := writer.file.WriteAt(writer.pending[:count], writer.writtenBytes)
-		if err == nil && count >= writeBufferBytes {
+		if writer.dirtyBytes += count; err == nil && writer.dirtyBytes >= writeBufferBytes {
 			if err = writer.file.StartWriteback(); writer.BypassesPageCache {
 				writer.file.EvictPages(writer.writtenBytes)
 			}
 			if writer.AfterWrite != nil {
-				writer.AfterWrite(count)
+				writer.AfterWrite(writer.dirtyBytes)
 			}
+			writer.dirtyBytes = 0
 		}
 		writer.recordError(err)
 	}
@@ -267,6 +271,11 @@ func (writer *Writer) Finish() (*Table, error) {
 	} else {
 		writer.writeEnd()
 	}
+	return writer.syncAndOpen()
+}
+
+// syncAndOpen ends the writer after the footer.
+func (writer *Writer) syncAndOpen() (*Table, error) {
 	if writer.err == nil && writer.isOverwriting {
 		writer.recordError(writer.file.Truncate(writer.writtenBytes))
 	}
@@ -314,6 +323,10 @@ func (writer *Writer) writeEnd() {
 		writer.storeHoles(&end)
 	}
 	writer.pending = end.appendTo(writer.pending, writer.number, writer.id, &writer.collector.Properties)
+	writer.writeAllPending()
+}
+
+func (writer *Writer) writeAllPending() {
 	for len(writer.pending) > 0 {
 		writer.writePending()
 	}

@@ -3,6 +3,8 @@ package snapshot
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"syscall"
 
 	"github.com/minio/minlz"
@@ -23,6 +25,8 @@ import (
 type Installer interface {
 	// CheckSnapshot returns a reply if the snapshot must not be installed.
 	CheckSnapshot(*Incoming) *storepb.SnapshotReply
+	// AcceptsTables reports whether the node should store the snapshot with its garbage, beside incomingBytes of other such snapshots.
+	AcceptsTables(incoming *Incoming, incomingBytes int64) bool
 	// InstallSnapshot follows the last chunk. It ends with Receiver.FinishTransfer or Receiver.AbortTransfer.
 	InstallSnapshot(incoming *Incoming, respond func(*storepb.SnapshotReply))
 	// ReclaimSpace runs when a leader's snapshot has found the disk full.
@@ -71,14 +75,17 @@ type Incoming struct {
 	SenderTerm   uint64
 	// EstimatedBytes is that of the last chunk. It is zero while the shard's quorum may need this replica.
 	EstimatedBytes int64
+	// ErasedThrough is the watermark of the sender's tables. OfferedBytes is their size, or zero unless they are sent as they are.
+	ErasedThrough hlc.Timestamp
+	OfferedBytes  int64
 
 	transferID, nextSequence uint64
 	sender                   identity.NodeID
 	senderBoot               identity.BootID
 	// metadata is what has arrived of the checkpoint's metadata.
-	metadata                           []byte
-	erasedThrough, unresolvedWatermark hlc.Timestamp
-	writer                             *lsm.SnapshotWriter
+	metadata            []byte
+	unresolvedWatermark hlc.Timestamp
+	writer              *lsm.SnapshotWriter
 	// partialData is the data that the next chunk continues.
 	partialData []byte
 	// timeout is nil while a task uses the writer.
@@ -133,6 +140,9 @@ func (receiver *Receiver) handleChunk(from identity.NodeID, chunk *storepb.Snaps
 			incoming.partialData = compressed
 			return nil
 		}
+		if chunk.IsDataRaw {
+			return incoming.writer.WriteChunk(compressed)
+		}
 		data, err := minlz.Decode(nil, compressed)
 		if err != nil {
 			return err
@@ -153,7 +163,11 @@ func (receiver *Receiver) handleChunk(from identity.NodeID, chunk *storepb.Snaps
 			receiver.Installer.InstallSnapshot(incoming, respond)
 		default:
 			incoming.timeout = receiver.Loop.Schedule(ChunkTimeout, func() { receiver.AbortTransfer(incoming) })
-			respond(&storepb.SnapshotReply{})
+			reply := &storepb.SnapshotReply{}
+			if chunk.Sequence == 0 && incoming.OfferedBytes > 0 {
+				reply.MaxTableBytes = receiver.Engine.GetSnapshotTableBytes()
+			}
+			respond(reply)
 			if handleNext := incoming.earlyChunks[incoming.nextSequence]; handleNext != nil {
 				delete(incoming.earlyChunks, incoming.nextSequence)
 				handleNext()
@@ -186,13 +200,20 @@ func (receiver *Receiver) beginSnapshot(from identity.NodeID, chunk *storepb.Sna
 	}
 	incoming := &Incoming{
 		transferID: chunk.TransferId, sender: from, senderBoot: receiver.Transport.GetBootID(from), earlyChunks: map[uint64]func(){},
-		IsFromLeader: chunk.IsFromLeader, State: state, erasedThrough: hlc.Timestamp(chunk.ErasedThrough),
+		IsFromLeader: chunk.IsFromLeader, State: state, ErasedThrough: hlc.Timestamp(chunk.ErasedThrough),
 		unresolvedWatermark: hlc.Timestamp(chunk.UnresolvedWatermark),
 		Spec:                lsm.TreeSpec{ShardID: id, ReplicaID: member.GetReplicaID(), Span: state.GetStoredSpan()},
-		SenderTerm:          chunk.SenderTerm,
+		SenderTerm:          chunk.SenderTerm, OfferedBytes: chunk.OfferedBytes,
 	}
 	if reply := receiver.Installer.CheckSnapshot(incoming); reply != nil {
 		return nil, reply
+	}
+	var incomingBytes int64
+	for _, other := range receiver.transfers {
+		incomingBytes += other.OfferedBytes
+	}
+	if receiver.Engine.GetSnapshotTableBytes() == 0 || !receiver.Installer.AcceptsTables(incoming, incomingBytes) {
+		incoming.OfferedBytes = 0
 	}
 	incoming.writer = receiver.Engine.NewSnapshotWriter(incoming.Spec)
 	receiver.transfers[id] = incoming
@@ -217,17 +238,14 @@ func (receiver *Receiver) FindTransfer(id identity.ShardID) *Incoming { return r
 // AddWatermarks adds the watermarks of the accepted snapshots to builder.
 func (receiver *Receiver) AddWatermarks(builder *watermark.Builder) {
 	for _, incoming := range receiver.transfers {
-		builder.AddSpan(incoming.Spec.Span, incoming.erasedThrough)
+		builder.AddSpan(incoming.Spec.Span, incoming.ErasedThrough)
 		builder.AddAllKeys(incoming.unresolvedWatermark)
 	}
 }
 
-// ListStates returns the state of each snapshot that the node has accepted and not installed yet.
-func (receiver *Receiver) ListStates() (states []*shard.State) {
-	for _, incoming := range receiver.transfers {
-		states = append(states, incoming.State)
-	}
-	return states
+// ListTransfers returns the snapshots that the node has accepted and not installed yet, in no order.
+func (receiver *Receiver) ListTransfers() []*Incoming {
+	return slices.Collect(maps.Values(receiver.transfers))
 }
 
 // ChunkWrite identifies the write of one chunk of an incoming snapshot.

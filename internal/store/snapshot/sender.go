@@ -43,6 +43,8 @@ const (
 	snapshotRetryDelay = 200 * time.Millisecond
 	// snapshotCatchUpTime is how long the log is kept for a follower that has installed a snapshot.
 	snapshotCatchUpTime = time.Second
+	// The blocks of tables are compressed already. Once a second pass saves less than a quarter of a chunk, skippedPassCount chunks get none.
+	skippedPassCount = 63
 )
 
 var snapshotMethod = rpc.NewMethod[storepb.SnapshotChunk, storepb.SnapshotReply](128).AsBulk()
@@ -57,10 +59,13 @@ type SenderOptions struct {
 	Executor      env.Executor
 	Endpoint      *rpc.Endpoint
 	Liveness      *liveness.Monitor
+	Engine        *lsm.Engine
 	Random        *rand.Rand
 	Logger        *slog.Logger
 	// HasShard reports whether the node holds a shard, and PermitsSnapshot whether its replica may replace that of a peer.
 	HasShard, PermitsSnapshot func(identity.ShardID) bool
+	// FindReplica returns a shard's running replica, or nil.
+	FindReplica func(identity.ShardID) *replica.Replica
 	// OnReadError reports a failed read of a replica's checkpoint.
 	OnReadError func(*replica.Replica, error)
 }
@@ -69,31 +74,42 @@ type SenderOptions struct {
 type Sender struct {
 	SenderOptions
 	transfers    []*outgoingSnapshot
+	delegations  map[delegationKey]*delegation
 	runningCount int
 	pacer        pacer
 	// catchUpDeadlines hold how long each shard's log is kept after the last snapshot that its replica sent.
-	catchUpDeadlines     map[identity.ShardID]time.Duration
-	sentCount, sentBytes uint64
+	catchUpDeadlines map[identity.ShardID]time.Duration
+	stats            SenderStats
 }
 
 // NewSender returns a Sender without transfers.
 func NewSender(options SenderOptions) *Sender {
 	return &Sender{
-		SenderOptions: options, catchUpDeadlines: map[identity.ShardID]time.Duration{},
+		SenderOptions: options, catchUpDeadlines: map[identity.ShardID]time.Duration{}, delegations: map[delegationKey]*delegation{},
 		pacer: pacer{latencies: options.Liveness, maxBytesPerSecond: options.BytesPerSecond},
 	}
 }
 
 type outgoingSnapshot struct {
-	leader         *replica.Replica
-	follower       identity.ReplicaID
-	isStarted      bool
+	// source normally leads.
+	source    *replica.Replica
+	follower  identity.ReplicaID
+	isStarted bool
+	// delegate is the node that sends the snapshot for source, or zero. Only one is tried.
+	delegate     identity.NodeID
+	wasDelegated bool
+	// delegation is set if source sends the snapshot for its leader.
+	delegation *delegation
+	// sendsTables is set once the receiver has accepted the offer.
+	sendsTables bool
+	// rawChunkCount is the number of further chunks that are not compressed.
+	rawChunkCount  int
 	reader         *lsm.SnapshotReader
 	appliedIndex   uint64 // That of the reader's checkpoint, or lower.
 	unsentMetadata []byte
 	// unsentData is the rest of the reader's last chunk, which ends the snapshot if isReaderDone is set.
-	unsentData   []byte
-	isReaderDone bool
+	unsentData              []byte
+	isReaderDone, isDataRaw bool
 	// chunk is the next one to send, without its data. It is nil after the last.
 	chunk *storepb.SnapshotChunk
 	// unansweredCount includes the chunk that is being read.
@@ -105,26 +121,40 @@ type outgoingSnapshot struct {
 
 // QueueTransfer schedules a snapshot of leader for follower, unless one is queued or running.
 func (sender *Sender) QueueTransfer(leader *replica.Replica, follower identity.ReplicaID) {
-	if !slices.ContainsFunc(sender.transfers, func(other *outgoingSnapshot) bool { return other.leader == leader && other.follower == follower }) {
-		sender.transfers = append(sender.transfers, &outgoingSnapshot{leader: leader, follower: follower})
+	if sender.findTransfer(leader, follower) == nil {
+		sender.transfers = append(sender.transfers, &outgoingSnapshot{source: leader, follower: follower})
 		sender.Loop.Defer(env.PhaseSubmit, sender.StartTransfers)
 	}
+}
+
+func (sender *Sender) findTransfer(source *replica.Replica, follower identity.ReplicaID) *outgoingSnapshot {
+	for _, transfer := range sender.transfers {
+		if transfer.source == source && transfer.follower == follower {
+			return transfer
+		}
+	}
+	return nil
+}
+
+// isRunning reports whether the transfer's snapshot is being read, by this node or its delegate.
+func (transfer *outgoingSnapshot) isRunning() bool {
+	return transfer.reader != nil || transfer.delegate != 0
 }
 
 // isSnapshotNeeded reports whether the follower can still use the snapshot.
 func (sender *Sender) isSnapshotNeeded(transfer *outgoingSnapshot) bool {
 	node := transfer.follower.GetNode()
-	isResponsible := transfer.leader.IsLeader() || !transfer.leader.HasLeader() && !transfer.leader.IsClosed() ||
-		transfer.leader.IsBetweenLeaderAnd(node)
+	isResponsible := transfer.source.IsLeader() || !transfer.source.HasLeader() && !transfer.source.IsClosed() ||
+		transfer.source.IsBetweenLeaderAnd(node) || transfer.delegation.isPolled(sender.Loop.GetMonotonicTime()) && !transfer.source.IsClosed()
 	return isResponsible && sender.Liveness.IsLive(node) &&
-		transfer.leader.GetState().Descriptor.FindReplica(node).GetReplicaID() == transfer.follower
+		transfer.source.GetState().Descriptor.FindReplica(node).GetReplicaID() == transfer.follower
 }
 
 // IsLogNeeded reports whether a follower is about to need the entries after a snapshot.
 // Without them it would need another one, possibly for ever.
 func (sender *Sender) IsLogNeeded(leader *replica.Replica) bool {
 	return sender.Loop.GetMonotonicTime() < sender.catchUpDeadlines[leader.GetShardID()] ||
-		slices.ContainsFunc(sender.transfers, func(transfer *outgoingSnapshot) bool { return transfer.leader == leader && transfer.reader != nil })
+		slices.ContainsFunc(sender.transfers, func(transfer *outgoingSnapshot) bool { return transfer.source == leader && transfer.isRunning() })
 }
 
 // GetLowestIndex returns an index that leader's checkpoint covers, and after which every follower of
@@ -135,7 +165,7 @@ func (sender *Sender) GetLowestIndex(leader *replica.Replica) uint64 {
 	}
 	index := leader.GetCheckpointState().AppliedIndex
 	for _, transfer := range sender.transfers {
-		if transfer.leader == leader && transfer.reader != nil {
+		if transfer.source == leader && transfer.isRunning() {
 			index = min(index, transfer.appliedIndex)
 		}
 	}
@@ -145,24 +175,32 @@ func (sender *Sender) GetLowestIndex(leader *replica.Replica) uint64 {
 // StartTransfers starts the queued transfers whose checkpoint has the current descriptor.
 func (sender *Sender) StartTransfers() {
 	for _, transfer := range sender.transfers {
-		leader := transfer.leader
-		switch {
-		case transfer.isStarted:
-		case !sender.isSnapshotNeeded(transfer) || !sender.PermitsSnapshot(leader.GetShardID()):
-			transfer.isStarted = true
-			sender.retireSnapshot(transfer, false)
-		case leader.GetSnapshotSource() == nil:
-			leader.RequestCheckpoint()
-		case sender.runningCount < cmp.Or(sender.TransferCount, MaxRunningCount):
-			sender.runningCount++
-			erasedThrough, openSnapshot := leader.GetMachine().GetTree().GetErasedThrough(), leader.GetSnapshotSource()
-			transfer.isStarted, transfer.appliedIndex, transfer.reader = true, leader.GetCheckpointState().AppliedIndex, openSnapshot()
-			transfer.chunk = &storepb.SnapshotChunk{
-				ShardId: uint64(leader.GetShardID()), TransferId: sender.Random.Uint64(), ErasedThrough: uint64(erasedThrough),
-				IsFromLeader: leader.IsLeader(), SenderTerm: leader.GetStatus().Term,
-			}
-			sender.readSnapshotChunk(transfer)
+		if !transfer.isStarted {
+			sender.startTransfer(transfer)
 		}
+	}
+}
+
+func (sender *Sender) startTransfer(transfer *outgoingSnapshot) {
+	source := transfer.source
+	if !sender.isSnapshotNeeded(transfer) || !sender.PermitsSnapshot(source.GetShardID()) {
+		transfer.isStarted = true
+		sender.retireSnapshot(transfer, false)
+		return
+	}
+	switch delegate, openSnapshot := sender.chooseDelegate(transfer), source.GetSnapshotSource(); {
+	case delegate != 0:
+		sender.startDelegation(transfer, delegate)
+	case openSnapshot == nil || !transfer.delegation.hasCheckpointFor(source):
+		source.RequestCheckpoint()
+	case sender.runningCount < cmp.Or(sender.TransferCount, MaxRunningCount):
+		sender.runningCount++
+		transfer.isStarted, transfer.appliedIndex, transfer.reader = true, source.GetCheckpointState().AppliedIndex, openSnapshot()
+		transfer.chunk = &storepb.SnapshotChunk{
+			ShardId: uint64(source.GetShardID()), TransferId: sender.Random.Uint64(), IsFromLeader: source.IsLeader(), SenderTerm: source.GetStatus().Term,
+			ErasedThrough: uint64(transfer.reader.GetErasedThrough()), OfferedBytes: transfer.reader.GetOfferedBytes(),
+		}
+		sender.readSnapshotChunk(transfer)
 	}
 }
 
@@ -187,19 +225,32 @@ func (transfer *outgoingSnapshot) fillChunk(chunk *storepb.SnapshotChunk) (err e
 		return nil
 	}
 	if len(transfer.unsentData) == 0 {
-		var data []byte
-		if data, transfer.isReaderDone, err = transfer.reader.ReadChunk(snapshotChunkBytes); err != nil {
-			return err
-		}
-		if transfer.unsentData, err = minlz.Encode(nil, data, minlz.LevelFastest); err != nil {
+		if err := transfer.readData(); err != nil {
 			return err
 		}
 	}
 	length = min(len(transfer.unsentData), snapshotChunkBytes-length)
 	chunk.Data, transfer.unsentData = transfer.unsentData[:length], transfer.unsentData[length:]
-	chunk.IsDataPartial = len(transfer.unsentData) > 0
+	chunk.IsDataPartial, chunk.IsDataRaw = len(transfer.unsentData) > 0, transfer.isDataRaw
 	chunk.IsLast = transfer.isReaderDone && !chunk.IsDataPartial
 	return nil
+}
+
+// readData sets unsentData to the reader's next chunk.
+func (transfer *outgoingSnapshot) readData() (err error) {
+	if transfer.unsentData, transfer.isReaderDone, err = transfer.reader.ReadChunk(snapshotChunkBytes); err != nil {
+		return err
+	}
+	if transfer.isDataRaw = transfer.rawChunkCount > 0; transfer.isDataRaw {
+		transfer.rawChunkCount--
+		return nil
+	}
+	rawBytes := len(transfer.unsentData)
+	transfer.unsentData, err = minlz.Encode(nil, transfer.unsentData, minlz.LevelFastest)
+	if transfer.sendsTables && len(transfer.unsentData) > rawBytes/4*3 {
+		transfer.rawChunkCount = skippedPassCount
+	}
+	return err
 }
 
 // closeReader releases the checkpoint of a finished transfer, unless a task still reads it.
@@ -226,7 +277,7 @@ func (sender *Sender) readSnapshotChunk(transfer *outgoingSnapshot) {
 			transfer.closeReader()
 		case err != nil:
 			sender.finishSnapshot(transfer, err)
-			sender.OnReadError(transfer.leader, err)
+			sender.OnReadError(transfer.source, err)
 		default:
 			now := sender.Loop.GetMonotonicTime()
 			sendTime := sender.pacer.reserveSendTime(now, chunk.SizeVT(), sender.Liveness.GetNodeID(), transfer.follower.GetNode())
@@ -246,13 +297,13 @@ func (sender *Sender) sendSnapshotChunk(transfer *outgoingSnapshot, chunk *store
 	}
 	node := transfer.follower.GetNode()
 	chunk.EstimatedBytes = 0
-	if !transfer.leader.IsClosed() && transfer.leader.HasCurrentQuorumWithout(transfer.follower) {
-		chunk.EstimatedBytes = estimateSnapshotBytes(transfer.leader)
+	if !transfer.source.IsClosed() && transfer.source.HasCurrentQuorumWithout(transfer.follower) {
+		chunk.EstimatedBytes = estimateSnapshotBytes(transfer.source)
 	}
 	snapshotMethod.Call(sender.Endpoint, node, chunk, ChunkTimeout, func(reply *storepb.SnapshotReply, err error) {
 		elapsed, isDelivered := sender.Loop.GetMonotonicTime()-sendTime, !errors.Is(err, rpc.ErrNotDelivered)
 		if isDelivered {
-			sender.sentBytes += uint64(len(chunk.Data))
+			sender.stats.SentBytes += uint64(len(chunk.Data))
 		}
 		switch {
 		case transfer.isFinished:
@@ -261,17 +312,23 @@ func (sender *Sender) sendSnapshotChunk(transfer *outgoingSnapshot, chunk *store
 		case err != nil:
 			sender.finishSnapshot(transfer, err)
 		case reply.IsComplete:
-			sender.sentCount++
+			sender.countSnapshot(transfer)
 			sender.finishSnapshot(transfer, nil)
 		case reply.Refusal != "" || chunk.IsLast:
 			sender.finishSnapshot(transfer, errors.New(reply.Refusal))
-			if reply.RequiredIndex != 0 && !transfer.leader.IsClosed() {
-				transfer.leader.AdvanceCheckpoint(reply.RequiredIndex, reply.CommittedTerm)
+			if reply.RequiredIndex != 0 && !transfer.source.IsClosed() {
+				transfer.source.AdvanceCheckpoint(reply.RequiredIndex, reply.CommittedTerm)
 			}
 		// A committed snapshot is useful whoever leads, so only the sender's removal ends it early.
-		case transfer.leader.IsClosed():
+		case transfer.source.IsClosed():
 			sender.finishSnapshot(transfer, errors.New("the sending replica was closed"))
+		case transfer.delegation != nil && !sender.isSnapshotNeeded(transfer):
+			sender.finishSnapshot(transfer, errors.New("no leader waits for the delegated snapshot"))
 		default:
+			if reply.MaxTableBytes > 0 { // The second chunk is read only after this reply.
+				transfer.sendsTables = true
+				transfer.reader.SendTables(reply.MaxTableBytes)
+			}
 			transfer.isPipelined = chunk.Sequence > 0 && elapsed < maxPipelinedRoundTrip
 			transfer.unansweredCount--
 			sender.readSnapshotChunk(transfer)
@@ -281,27 +338,34 @@ func (sender *Sender) sendSnapshotChunk(transfer *outgoingSnapshot, chunk *store
 
 func (sender *Sender) finishSnapshot(transfer *outgoingSnapshot, err error) {
 	if err != nil {
-		sender.Logger.Debug("snapshot failed", "shard", transfer.leader.GetShardID(), "node", transfer.follower.GetNode(), "error", err)
+		sender.Logger.Debug("snapshot failed", "shard", transfer.source.GetShardID(), "node", transfer.follower.GetNode(), "error", err)
 	}
 	transfer.isFinished = true
 	transfer.closeReader()
-	if id := transfer.leader.GetShardID(); sender.HasShard(id) && err == nil {
-		sender.catchUpDeadlines[id] = sender.Loop.GetMonotonicTime() + snapshotCatchUpTime
+	if err == nil {
+		sender.keepLogForCatchUp(transfer.source.GetShardID())
 	}
 	sender.runningCount--
 	sender.retireSnapshot(transfer, err == nil)
 	sender.StartTransfers()
 }
 
+func (sender *Sender) keepLogForCatchUp(id identity.ShardID) {
+	if sender.HasShard(id) {
+		sender.catchUpDeadlines[id] = sender.Loop.GetMonotonicTime() + snapshotCatchUpTime
+	}
+}
+
 // retireSnapshot lets Raft continue with the follower: at once after a success, otherwise later.
 func (sender *Sender) retireSnapshot(transfer *outgoingSnapshot, isInstalled bool) {
+	sender.recordDelegationResult(transfer, isInstalled)
 	delay := snapshotRetryDelay
 	if isInstalled {
 		delay = 0
 	}
 	sender.Loop.Schedule(delay, func() {
 		sender.transfers = slices.DeleteFunc(sender.transfers, func(other *outgoingSnapshot) bool { return other == transfer })
-		transfer.leader.ReportSnapshot(transfer.follower, isInstalled)
+		transfer.source.ReportSnapshot(transfer.follower, isInstalled)
 	})
 }
 
@@ -311,9 +375,19 @@ func (sender *Sender) RemoveShard(id identity.ShardID) { delete(sender.catchUpDe
 // GetRunningCount returns the number of transfers that have started and not finished.
 func (sender *Sender) GetRunningCount() int { return sender.runningCount }
 
-// GetSentTotals returns the number of completed transfers, and the compressed bytes of all delivered chunks.
-func (sender *Sender) GetSentTotals() (snapshotCount, byteCount uint64) {
-	return sender.sentCount, sender.sentBytes
+// SenderStats counts the completed transfers: all, those of tables, and those for a leader. SentBytes is the data of all delivered chunks.
+type SenderStats struct{ SentCount, TablesCount, DelegatedCount, SentBytes uint64 }
+
+// GetStats returns the current counters.
+func (sender *Sender) GetStats() SenderStats { return sender.stats }
+
+func (sender *Sender) countSnapshot(transfer *outgoingSnapshot) {
+	if sender.stats.SentCount++; transfer.sendsTables {
+		sender.stats.TablesCount++
+	}
+	if transfer.delegation != nil {
+		sender.stats.DelegatedCount++
+	}
 }
 
 // AddWatermarks adds the watermarks of the running transfers to builder.
@@ -322,6 +396,8 @@ func (sender *Sender) AddWatermarks(builder *watermark.Builder) {
 		if transfer.reader != nil { // It pins its tables, but not the manifest that holds its metadata.
 			erasedThrough, _ := shard.InspectMetadata(transfer.reader.GetMetadata())
 			builder.AddAllKeys(erasedThrough)
+			// An erasure may raise the watermark of the pinned files, but the receiver gets this one.
+			builder.AddSpan(transfer.reader.GetSpan(), transfer.reader.GetErasedThrough())
 		}
 	}
 }

@@ -49,8 +49,12 @@ type SnapshotChunk struct {
 	SenderTerm uint64 `protobuf:"varint,12,opt,name=sender_term,json=senderTerm,proto3" json:"sender_term,omitempty"`
 	// The estimated size of the sender's live rows. It is zero unless the sender leads an up-to-date quorum without the receiver.
 	EstimatedBytes int64 `protobuf:"varint,20,opt,name=estimated_bytes,json=estimatedBytes,proto3" json:"estimated_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In the first chunk: the size of the snapshot as tables, or zero if the sender does not offer those.
+	OfferedBytes int64 `protobuf:"varint,21,opt,name=offered_bytes,json=offeredBytes,proto3" json:"offered_bytes,omitempty"`
+	// data is not compressed. Only a snapshot of tables has such chunks.
+	IsDataRaw     bool `protobuf:"varint,22,opt,name=is_data_raw,json=isDataRaw,proto3" json:"is_data_raw,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotChunk) Reset() {
@@ -174,6 +178,20 @@ func (x *SnapshotChunk) GetEstimatedBytes() int64 {
 	return 0
 }
 
+func (x *SnapshotChunk) GetOfferedBytes() int64 {
+	if x != nil {
+		return x.OfferedBytes
+	}
+	return 0
+}
+
+func (x *SnapshotChunk) GetIsDataRaw() bool {
+	if x != nil {
+		return x.IsDataRaw
+	}
+	return false
+}
+
 type SnapshotReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the transfer has failed.
@@ -184,6 +202,8 @@ type SnapshotReply struct {
 	RequiredIndex uint64 `protobuf:"varint,3,opt,name=required_index,json=requiredIndex,proto3" json:"required_index,omitempty"`
 	// That entry's term if it is known to be committed, and otherwise zero.
 	CommittedTerm uint64 `protobuf:"varint,4,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
+	// For the first chunk: the size of the receiver's tables if it accepts the offer, and otherwise zero.
+	MaxTableBytes int64 `protobuf:"varint,5,opt,name=max_table_bytes,json=maxTableBytes,proto3" json:"max_table_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +266,147 @@ func (x *SnapshotReply) GetCommittedTerm() uint64 {
 	return 0
 }
 
+func (x *SnapshotReply) GetMaxTableBytes() int64 {
+	if x != nil {
+		return x.MaxTableBytes
+	}
+	return 0
+}
+
+// SnapshotDelegation asks a follower to send its own snapshot to a learner. The leader repeats it until that has ended.
+type SnapshotDelegation struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ShardId   uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	LearnerId uint64                 `protobuf:"varint,2,opt,name=learner_id,json=learnerId,proto3" json:"learner_id,omitempty"`
+	// That of a descriptor with the learner.
+	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The leader keeps its log after this entry, so the snapshot must include it.
+	MinIndex      uint64 `protobuf:"varint,4,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotDelegation) Reset() {
+	*x = SnapshotDelegation{}
+	mi := &file_internal_store_storepb_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotDelegation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotDelegation) ProtoMessage() {}
+
+func (x *SnapshotDelegation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_storepb_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotDelegation.ProtoReflect.Descriptor instead.
+func (*SnapshotDelegation) Descriptor() ([]byte, []int) {
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SnapshotDelegation) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *SnapshotDelegation) GetLearnerId() uint64 {
+	if x != nil {
+		return x.LearnerId
+	}
+	return 0
+}
+
+func (x *SnapshotDelegation) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *SnapshotDelegation) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
+type DelegationReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the follower sends nothing.
+	Refusal string `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The snapshot includes this entry. It is zero until the transfer has started.
+	AppliedIndex uint64 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The learner has the snapshot's state, or a later one.
+	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelegationReply) Reset() {
+	*x = DelegationReply{}
+	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelegationReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelegationReply) ProtoMessage() {}
+
+func (x *DelegationReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelegationReply.ProtoReflect.Descriptor instead.
+func (*DelegationReply) Descriptor() ([]byte, []int) {
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DelegationReply) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *DelegationReply) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *DelegationReply) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 // DataLoss is the file "data-loss", which exists once a node has lost data.
 type DataLoss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -264,7 +425,7 @@ type DataLoss struct {
 
 func (x *DataLoss) Reset() {
 	*x = DataLoss{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[2]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +437,7 @@ func (x *DataLoss) String() string {
 func (*DataLoss) ProtoMessage() {}
 
 func (x *DataLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[2]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +450,7 @@ func (x *DataLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataLoss.ProtoReflect.Descriptor instead.
 func (*DataLoss) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DataLoss) GetCompleteShardIds() []uint64 {
@@ -331,7 +492,7 @@ type KeySpan struct {
 
 func (x *KeySpan) Reset() {
 	*x = KeySpan{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +504,7 @@ func (x *KeySpan) String() string {
 func (*KeySpan) ProtoMessage() {}
 
 func (x *KeySpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +517,7 @@ func (x *KeySpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySpan.ProtoReflect.Descriptor instead.
 func (*KeySpan) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeySpan) GetStart() []byte {
@@ -385,7 +546,7 @@ type HighestTimestamp struct {
 
 func (x *HighestTimestamp) Reset() {
 	*x = HighestTimestamp{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +558,7 @@ func (x *HighestTimestamp) String() string {
 func (*HighestTimestamp) ProtoMessage() {}
 
 func (x *HighestTimestamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +571,7 @@ func (x *HighestTimestamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighestTimestamp.ProtoReflect.Descriptor instead.
 func (*HighestTimestamp) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HighestTimestamp) GetTimestamp() uint64 {
@@ -461,7 +622,7 @@ type VoterReport struct {
 
 func (x *VoterReport) Reset() {
 	*x = VoterReport{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +634,7 @@ func (x *VoterReport) String() string {
 func (*VoterReport) ProtoMessage() {}
 
 func (x *VoterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +647,7 @@ func (x *VoterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterReport.ProtoReflect.Descriptor instead.
 func (*VoterReport) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VoterReport) GetShardId() uint64 {
@@ -626,7 +787,7 @@ type SkippedSplits struct {
 
 func (x *SkippedSplits) Reset() {
 	*x = SkippedSplits{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +799,7 @@ func (x *SkippedSplits) String() string {
 func (*SkippedSplits) ProtoMessage() {}
 
 func (x *SkippedSplits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +812,7 @@ func (x *SkippedSplits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedSplits.ProtoReflect.Descriptor instead.
 func (*SkippedSplits) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SkippedSplits) GetSplits() []*SkippedSplit {
@@ -676,7 +837,7 @@ type SkippedSplit struct {
 
 func (x *SkippedSplit) Reset() {
 	*x = SkippedSplit{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +849,7 @@ func (x *SkippedSplit) String() string {
 func (*SkippedSplit) ProtoMessage() {}
 
 func (x *SkippedSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +862,7 @@ func (x *SkippedSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedSplit.ProtoReflect.Descriptor instead.
 func (*SkippedSplit) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SkippedSplit) GetReplicaId() uint64 {
@@ -743,7 +904,7 @@ var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/store/storepb/store.proto\x12\x11tidemark.store.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xbc\x03\n" +
+	"\"internal/store/storepb/store.proto\x12\x11tidemark.store.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\x81\x04\n" +
 	"\rSnapshotChunk\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -760,13 +921,29 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\x0eis_from_leader\x18\v \x01(\bR\fisFromLeader\x12\x1f\n" +
 	"\vsender_term\x18\f \x01(\x04R\n" +
 	"senderTerm\x12'\n" +
-	"\x0festimated_bytes\x18\x14 \x01(\x03R\x0eestimatedBytes\"\x98\x01\n" +
+	"\x0festimated_bytes\x18\x14 \x01(\x03R\x0eestimatedBytes\x12#\n" +
+	"\roffered_bytes\x18\x15 \x01(\x03R\fofferedBytes\x12\x1e\n" +
+	"\vis_data_raw\x18\x16 \x01(\bR\tisDataRaw\"\xc0\x01\n" +
 	"\rSnapshotReply\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\x12%\n" +
 	"\x0erequired_index\x18\x03 \x01(\x04R\rrequiredIndex\x12%\n" +
-	"\x0ecommitted_term\x18\x04 \x01(\x04R\rcommittedTerm\"\xdf\x01\n" +
+	"\x0ecommitted_term\x18\x04 \x01(\x04R\rcommittedTerm\x12&\n" +
+	"\x0fmax_table_bytes\x18\x05 \x01(\x03R\rmaxTableBytes\"\x8b\x01\n" +
+	"\x12SnapshotDelegation\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
+	"\n" +
+	"learner_id\x18\x02 \x01(\x04R\tlearnerId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x1b\n" +
+	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\"q\n" +
+	"\x0fDelegationReply\x12\x18\n" +
+	"\arefusal\x18\x01 \x01(\tR\arefusal\x12#\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete\"\xdf\x01\n" +
 	"\bDataLoss\x12,\n" +
 	"\x12complete_shard_ids\x18\x01 \x03(\x04R\x10completeShardIds\x12A\n" +
 	"\x0ecomplete_spans\x18\x02 \x03(\v2\x1a.tidemark.store.v1.KeySpanR\rcompleteSpans\x12(\n" +
@@ -822,31 +999,33 @@ func file_internal_store_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_store_storepb_store_proto_rawDescData
 }
 
-var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_store_storepb_store_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),          // 0: tidemark.store.v1.SnapshotChunk
 	(*SnapshotReply)(nil),          // 1: tidemark.store.v1.SnapshotReply
-	(*DataLoss)(nil),               // 2: tidemark.store.v1.DataLoss
-	(*KeySpan)(nil),                // 3: tidemark.store.v1.KeySpan
-	(*HighestTimestamp)(nil),       // 4: tidemark.store.v1.HighestTimestamp
-	(*VoterReport)(nil),            // 5: tidemark.store.v1.VoterReport
-	(*SkippedSplits)(nil),          // 6: tidemark.store.v1.SkippedSplits
-	(*SkippedSplit)(nil),           // 7: tidemark.store.v1.SkippedSplit
-	(*shardpb.RejoinRecord)(nil),   // 8: tidemark.shard.v1.RejoinRecord
-	(*shardpb.SettingVersion)(nil), // 9: tidemark.shard.v1.SettingVersion
+	(*SnapshotDelegation)(nil),     // 2: tidemark.store.v1.SnapshotDelegation
+	(*DelegationReply)(nil),        // 3: tidemark.store.v1.DelegationReply
+	(*DataLoss)(nil),               // 4: tidemark.store.v1.DataLoss
+	(*KeySpan)(nil),                // 5: tidemark.store.v1.KeySpan
+	(*HighestTimestamp)(nil),       // 6: tidemark.store.v1.HighestTimestamp
+	(*VoterReport)(nil),            // 7: tidemark.store.v1.VoterReport
+	(*SkippedSplits)(nil),          // 8: tidemark.store.v1.SkippedSplits
+	(*SkippedSplit)(nil),           // 9: tidemark.store.v1.SkippedSplit
+	(*shardpb.RejoinRecord)(nil),   // 10: tidemark.shard.v1.RejoinRecord
+	(*shardpb.SettingVersion)(nil), // 11: tidemark.shard.v1.SettingVersion
 }
 var file_internal_store_storepb_store_proto_depIdxs = []int32{
-	3, // 0: tidemark.store.v1.DataLoss.complete_spans:type_name -> tidemark.store.v1.KeySpan
-	5, // 1: tidemark.store.v1.HighestTimestamp.reports:type_name -> tidemark.store.v1.VoterReport
-	8, // 2: tidemark.store.v1.VoterReport.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	9, // 3: tidemark.store.v1.VoterReport.roles_version:type_name -> tidemark.shard.v1.SettingVersion
-	7, // 4: tidemark.store.v1.SkippedSplits.splits:type_name -> tidemark.store.v1.SkippedSplit
-	3, // 5: tidemark.store.v1.SkippedSplit.span:type_name -> tidemark.store.v1.KeySpan
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5,  // 0: tidemark.store.v1.DataLoss.complete_spans:type_name -> tidemark.store.v1.KeySpan
+	7,  // 1: tidemark.store.v1.HighestTimestamp.reports:type_name -> tidemark.store.v1.VoterReport
+	10, // 2: tidemark.store.v1.VoterReport.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	11, // 3: tidemark.store.v1.VoterReport.roles_version:type_name -> tidemark.shard.v1.SettingVersion
+	9,  // 4: tidemark.store.v1.SkippedSplits.splits:type_name -> tidemark.store.v1.SkippedSplit
+	5,  // 5: tidemark.store.v1.SkippedSplit.span:type_name -> tidemark.store.v1.KeySpan
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_storepb_store_proto_init() }
@@ -860,7 +1039,7 @@ func file_internal_store_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_storepb_store_proto_rawDesc), len(file_internal_store_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
