@@ -110,6 +110,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Snapshots as stored blocks](snapshot-blocks.md)
 - [Pacing snapshots by latency](snapshot-pacing.md)
 - [Snapshots as table files](file-snapshots.md)
+- [Shards of 5 GiB](large-shards.md)
 - [Checks of size and age](size-and-age.md)
 - [Asynchronous direct writes of the log](direct-log-writes.md)
 - [Compressing log entries](entry-compression.md)

@@ -45,14 +45,14 @@ var points = map[string]point{
 	"bursts": newShortPoint(200, 8000, "--burst-factor=5"),
 }
 
-// fleetRatePerNode and the 75 shards of a fleet point are a node's share of 470,000 rows/s and 9,000 shards on 120 nodes.
+// fleetRatePerNode and the 8 shards of a fleet point are a node's share of 470,000 rows/s and 960 shards of 5 GiB on 120 nodes.
 const fleetRatePerNode = 3917
 
 // newFleetPoint needs so little memory that the rows of a run fill the write buffers four times, which makes the nodes compact.
 // See journal/operating-points.md.
 func newFleetPoint(nodeCount, ratePerNode int, nodeMemoryMiB int64, workloadFlags string) point {
 	return point{
-		nodeCount: nodeCount, shardsPerNode: 75, clientCount: 200, ratePerNode: ratePerNode, nodeMemoryMiB: nodeMemoryMiB,
+		nodeCount: nodeCount, shardsPerNode: 8, clientCount: 200, ratePerNode: ratePerNode, nodeMemoryMiB: nodeMemoryMiB,
 		preload: 20 * time.Second, warmUp: 15 * time.Second, duration: 30 * time.Second, workloadFlags: "--tenants=6000 " + workloadFlags,
 	}
 }

@@ -45,8 +45,7 @@ func newSettingsFlags(config *server.Config, logLevel *slog.Level) *pflag.FlagSe
 	flags.Var(new(keyFileFlag), "backup-keys", "a file of keys, one per line, of which the first encrypts a new backup repository")
 	config.SnapshotBytesPerSecond = store.DefaultSnapshotBytesPerSecond
 	flags.Var((*sizeFlag)(&config.SnapshotBytesPerSecond), "snapshot-rate", "the most that this node sends per second to rebuild or move replicas")
-	config.SplitBytes = directory.DefaultSplitBytes
-	flags.Var((*sizeFlag)(&config.SplitBytes), "split-size", "split a shard above this size")
+	flags.Var((*sizeFlag)(&config.SplitBytes), "split-size", "split a shard above this size (default: 7 GiB, or down to 1.5 GiB on small disks)")
 	flags.BoolVar(&config.Tuning.DisableBalancing, "disable-balancing", false, "do not split, move or transfer shards only to balance load")
 	flags.Uint32Var(&config.Tuning.MaxVersion, "max-version", 0, "support cluster versions only up to this one, to test upgrades")
 	_ = flags.MarkHidden("max-version")

@@ -10,7 +10,6 @@ import (
 // Defaults of Tuning.
 const (
 	DefaultRepairDelay = 5 * time.Minute
-	DefaultSplitBytes  = 1536 << 20
 	// At defaultDedicatedLeaderNodeCount, the service answers half of its highest rate of periodic reports.
 	defaultDedicatedLeaderNodeCount = 250
 	// defaultBusyRequestRate is a small part of what one core serves. See journal/merges.md.
@@ -27,7 +26,7 @@ type Tuning struct {
 	Capacity float64
 	// RepairDelay is how long a node is unreachable before its replicas are rebuilt elsewhere.
 	RepairDelay time.Duration
-	// SplitBytes is the size above which a shard splits.
+	// SplitBytes is the size above which a shard splits. Its default follows the disks.
 	SplitBytes uint64
 	// DisableBalancing turns off splits by load, and moves and leadership transfers that only
 	// improve balance. Repair, decommissioning, splits by size and commands still work.
@@ -60,7 +59,6 @@ func (tuning Tuning) applyDefaults() Tuning {
 	tuning.Capacity = cmp.Or(tuning.Capacity, 1)
 	tuning.RepairDelay = cmp.Or(tuning.RepairDelay, DefaultRepairDelay)
 	tuning.BusyRequestRate = cmp.Or(tuning.BusyRequestRate, defaultBusyRequestRate)
-	tuning.SplitBytes = cmp.Or(tuning.SplitBytes, DefaultSplitBytes)
 	tuning.DedicatedLeaderNodeCount = cmp.Or(tuning.DedicatedLeaderNodeCount, defaultDedicatedLeaderNodeCount)
 	tuning.FeedFanOut, tuning.FeedPageCost = cmp.Or(tuning.FeedFanOut, defaultFeedFanOut), cmp.Or(tuning.FeedPageCost, defaultFeedPageCost)
 	tuning.MaxVersion = tuning.GetMaxVersion()

@@ -82,6 +82,8 @@ type planner struct {
 	// meanShardLoad stands in for the load of an unmeasured shard. It is not normalized.
 	meanShardLoad loadVector
 	moveCosts     map[identity.NodeID]int
+	// incomingBytes sums the shards that are moving to each node.
+	incomingBytes map[identity.NodeID]uint64
 }
 
 // MakePlan decides which moves start and end. In order of priority, it repairs shards, continues
@@ -122,6 +124,7 @@ func newPlanner(input Input) *planner {
 		loads:          map[identity.NodeID]*nodeLoad{},
 		meanShardLoad:  computeMeanShardLoad(input.Shards),
 		moveCosts:      map[identity.NodeID]int{},
+		incomingBytes:  map[identity.NodeID]uint64{},
 	}
 	planner.copysets = planner.plan.Layout.listCopysets(input.Topology)
 	for index, copyset := range planner.copysets {
@@ -176,18 +179,19 @@ func (planner *planner) getMoveCost(shard *plannedShard) int {
 	return int(min(1+planner.estimateLoad(shard.Shard)[bytesDimension]/bytesPerMoveCost, maxMoveCost))
 }
 
-// canStartMove reports whether the leader, which sends the snapshots, and the new nodes have budget.
+// canStartMove reports whether the leader, which sends the snapshots, and the new nodes have budget, and those have space for all their moves.
 func (planner *planner) canStartMove(shard *plannedShard, target Copyset) bool {
 	limit := moveBudget - planner.getMoveCost(shard)
 	if !planner.isLive(shard.voters) {
 		limit += repairBudget - moveBudget
 	}
 	for _, member := range target {
-		if !shard.voters.Contains(member) && planner.moveCosts[member] > limit {
+		hasSpace := planner.HasSpace(shard.voters, Copyset{member}, planner.incomingBytes[member]+shard.Bytes)
+		if !hasSpace || !shard.voters.Contains(member) && planner.moveCosts[member] > limit {
 			return false
 		}
 	}
-	return planner.moveCosts[shard.Leader] <= limit && planner.canMove(shard.voters, target) && planner.HasSpace(shard.voters, target, shard.Bytes)
+	return planner.moveCosts[shard.Leader] <= limit && planner.canMove(shard.voters, target)
 }
 
 func (planner *planner) chargeMove(shard *plannedShard, target Copyset) {
@@ -195,6 +199,7 @@ func (planner *planner) chargeMove(shard *plannedShard, target Copyset) {
 	for _, member := range target {
 		if !shard.voters.Contains(member) {
 			planner.moveCosts[member] += planner.getMoveCost(shard)
+			planner.incomingBytes[member] += shard.Bytes
 		}
 	}
 }

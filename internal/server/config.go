@@ -111,7 +111,7 @@ func (config *Config) ValidateSettings() error {
 		return fmt.Errorf("--snapshot-rate is %d bytes, below the minimum of %d MiB", config.SnapshotBytesPerSecond, minSnapshotBytesPerSecond>>20)
 	case config.Tuning.GetMaxVersion() < version.BaselineClusterVersion || config.Tuning.MaxVersion > version.LatestClusterVersion:
 		return fmt.Errorf("--max-version is %d, expected %d to %d", config.Tuning.MaxVersion, version.BaselineClusterVersion, version.LatestClusterVersion)
-	case config.SplitBytes < minSplitBytes:
+	case config.SplitBytes != 0 && config.SplitBytes < minSplitBytes:
 		return fmt.Errorf("--split-size is %d bytes, below the minimum of %d KiB", config.SplitBytes, minSplitBytes>>10)
 	}
 	for index, key := range config.SplitKeys {

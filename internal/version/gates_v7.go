@@ -8,6 +8,8 @@ const (
 	DelegatedFloorPolls Gate = 7
 	// BoundedTables divides a sorted run into table files of bounded size.
 	BoundedTables Gate = 7
+	// LargeShards raises the default size at which a shard splits. A node of 0.13.0 would split the merged shards again.
+	LargeShards Gate = 7
 	// RouteTree makes nodes relay the directory's records to each other.
 	RouteTree Gate = 7
 	// AggregatedStatus lets a node report its healthy replicas in a short form.

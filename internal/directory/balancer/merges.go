@@ -41,13 +41,13 @@ type Merger interface {
 // isTooLarge reports whether a shard with the replicas of descriptor would split by size at byteCount.
 func (balancer *Balancer) isTooLarge(byteCount uint64, descriptor *pb.ShardDescriptor) bool {
 	load := balancer.clusterLoad
-	return byteCount > balancer.options.SplitBytes || !balancer.options.DisableBalancing &&
+	return byteCount > balancer.getSplitBytes() || !balancer.options.DisableBalancing &&
 		placement.IsTooLargeToBalance(byteCount, load.GetMeanBytes(), int(load.GetNodeCount()), descriptor.CountVoters())
 }
 
 // offerMerges offers a shard to the one before it if it is small and quiet, or starts at a purged key.
 func (balancer *Balancer) offerMerges(shards []store.ReplicaInfo) {
-	now, offerCount := balancer.options.Clock.GetMonotonicTime(), 0
+	now, offerCount, delayedBytes := balancer.options.Clock.GetMonotonicTime(), 0, balancer.sumDelayedMergeBytes(shards)
 	for _, source := range shards {
 		id := source.Descriptor.GetShardID()
 		usage := balancer.meter.shards[id]
@@ -55,7 +55,9 @@ func (balancer *Balancer) offerMerges(shards []store.ReplicaInfo) {
 			continue
 		}
 		offerIfSmall := func() {
-			if offerCount < maxOfferCount && balancer.isMergeCandidate(source) {
+			if !balancer.isMergeCandidate(source) {
+				usage.copyTime = 0
+			} else if offerCount < maxOfferCount && balancer.isCopyDue(usage, source.Bytes, delayedBytes) {
 				offerCount++
 				balancer.sendOffer(source, usage, mergepb.Reason_REASON_SIZE)
 			}
@@ -72,7 +74,7 @@ func (balancer *Balancer) offerMerges(shards []store.ReplicaInfo) {
 func (balancer *Balancer) removeBound(source store.ReplicaInfo, usage *shardUsage, onNotDue func()) {
 	id := source.Descriptor.GetShardID()
 	usage.nextOfferTime = balancer.options.Clock.GetMonotonicTime() + offerInterval
-	balancer.options.Merger.PlanBoundaryRemoval(id, int(balancer.options.SplitBytes/sourceSizeMargin), func(split merge.Split, isDue bool) {
+	balancer.options.Merger.PlanBoundaryRemoval(id, balancer.getMaxBoundCopyBytes(), func(split merge.Split, isDue bool) {
 		usage.nextOfferTime = 0
 		// Continuous trims move a boundary at most once for each step of the GC threshold.
 		switch {
@@ -158,6 +160,7 @@ func (balancer *Balancer) sendOffer(source store.ReplicaInfo, usage *shardUsage,
 		case failure == nil && reason == mergepb.Reason_REASON_PURGED_BOUNDARY: // The target may give up the merge, and an erasure waits.
 			balancer.delayOffer(usage)
 		case failure.GetCode() != pb.ErrorCode_ERROR_CODE_CONFLICT:
+			usage.copyTime = 0
 		case reason == mergepb.Reason_REASON_PURGED_BOUNDARY:
 			balancer.scheduleBoundRetry(id, usage)
 		default:

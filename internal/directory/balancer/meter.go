@@ -43,6 +43,8 @@ type shardUsage struct {
 	isExpected bool
 	// nextOfferTime delays the next offer of the shard for a merge.
 	nextOfferTime time.Duration
+	// copyTime is zero unless isCopyDue has chosen the time of the next offer by size.
+	copyTime time.Duration
 	// boundRetryCount counts the retries since the removal of the shard's start key became due.
 	boundRetryCount int
 	// reported is what the service knows, or nil.

@@ -37,7 +37,7 @@ type Options struct {
 	NodeID identity.NodeID
 	// Capacity is the node's rate of work, in the same unit on all nodes.
 	Capacity float64
-	// SplitBytes is the size above which a shard splits.
+	// SplitBytes is the size above which a shard splits, or zero for a limit that follows the disks.
 	SplitBytes uint64
 	// DisableBalancing turns off transfers, and the splits that only improve balance.
 	DisableBalancing bool

@@ -2346,7 +2346,9 @@ type ClusterLoad struct {
 	MeanRequestRate float64                `protobuf:"fixed64,3,opt,name=mean_request_rate,json=meanRequestRate,proto3" json:"mean_request_rate,omitempty"`
 	MeanBytes       float64                `protobuf:"fixed64,4,opt,name=mean_bytes,json=meanBytes,proto3" json:"mean_bytes,omitempty"`
 	// Of leader_capacity.
-	MeanCapacity  float64 `protobuf:"fixed64,5,opt,name=mean_capacity,json=meanCapacity,proto3" json:"mean_capacity,omitempty"`
+	MeanCapacity float64 `protobuf:"fixed64,5,opt,name=mean_capacity,json=meanCapacity,proto3" json:"mean_capacity,omitempty"`
+	// Of the disk sizes that nodes have reported, or zero.
+	MeanDiskBytes uint64 `protobuf:"varint,100,opt,name=mean_disk_bytes,json=meanDiskBytes,proto3" json:"mean_disk_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2412,6 +2414,13 @@ func (x *ClusterLoad) GetMeanBytes() float64 {
 func (x *ClusterLoad) GetMeanCapacity() float64 {
 	if x != nil {
 		return x.MeanCapacity
+	}
+	return 0
+}
+
+func (x *ClusterLoad) GetMeanDiskBytes() uint64 {
+	if x != nil {
+		return x.MeanDiskBytes
 	}
 	return 0
 }
@@ -3829,7 +3838,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12!\n" +
 	"\frequest_rate\x18\x03 \x01(\x02R\vrequestRate\x12\x1a\n" +
-	"\bcapacity\x18\x04 \x01(\x02R\bcapacity\"\xc8\x01\n" +
+	"\bcapacity\x18\x04 \x01(\x02R\bcapacity\"\xf0\x01\n" +
 	"\vClusterLoad\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x01 \x01(\rR\tnodeCount\x12*\n" +
@@ -3837,7 +3846,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x11mean_request_rate\x18\x03 \x01(\x01R\x0fmeanRequestRate\x12\x1d\n" +
 	"\n" +
 	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\x12#\n" +
-	"\rmean_capacity\x18\x05 \x01(\x01R\fmeanCapacity\"\xc6\x05\n" +
+	"\rmean_capacity\x18\x05 \x01(\x01R\fmeanCapacity\x12&\n" +
+	"\x0fmean_disk_bytes\x18d \x01(\x04R\rmeanDiskBytes\"\xc6\x05\n" +
 	"\x04Feed\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\x06R\tserviceId\x12\x18\n" +

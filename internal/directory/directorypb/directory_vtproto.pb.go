@@ -2325,6 +2325,13 @@ func (m *ClusterLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MeanDiskBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeanDiskBytes))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.MeanCapacity != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.MeanCapacity))))
@@ -4640,6 +4647,9 @@ func (m *ClusterLoad) SizeVT() (n int) {
 	}
 	if m.MeanCapacity != 0 {
 		n += 9
+	}
+	if m.MeanDiskBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeanDiskBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10433,6 +10443,25 @@ func (m *ClusterLoad) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.MeanCapacity = float64(math.Float64frombits(v))
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeanDiskBytes", wireType)
+			}
+			m.MeanDiskBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeanDiskBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18894,6 +18923,25 @@ func (m *ClusterLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.MeanCapacity = float64(math.Float64frombits(v))
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeanDiskBytes", wireType)
+			}
+			m.MeanDiskBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeanDiskBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -134,13 +134,16 @@ func (service *Service) computeClusterLoad() {
 	if !service.hasAllReports() {
 		return
 	}
-	load := &directorypb.ClusterLoad{}
+	load, diskCount := &directorypb.ClusterLoad{}, uint64(0)
 	for _, node := range service.catalog.GetNodeIDs() {
 		summary := service.getSummary(node)
 		load.MeanLeaderCount += float64(summary.GetLeaderCount())
 		load.MeanRequestRate += summary.GetRequestRate()
 		load.MeanBytes += float64(summary.GetBytes())
 		load.MeanCapacity += float64(summary.GetLeaderCapacity())
+		if load.MeanDiskBytes += summary.GetDiskTotalBytes(); summary.GetDiskTotalBytes() > 0 {
+			diskCount++
+		}
 		if summary.GetCanLead() {
 			load.NodeCount++
 		}
@@ -148,6 +151,7 @@ func (service *Service) computeClusterLoad() {
 	divisor := float64(max(load.NodeCount, 1))
 	load.MeanLeaderCount, load.MeanRequestRate, load.MeanBytes = load.MeanLeaderCount/divisor, load.MeanRequestRate/divisor, load.MeanBytes/divisor
 	load.MeanCapacity /= divisor
+	load.MeanDiskBytes /= max(diskCount, 1)
 	service.clusterLoad = load
 }
 
