@@ -14,8 +14,12 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
-// minNodeShardCount is the number of shards that each node should lead, if the base has enough runs.
-const minNodeShardCount = 4
+const (
+	// minNodeShardCount is the number of shards that each node should lead, if the base has enough runs.
+	minNodeShardCount = 4
+	// maxShardRunCount gives a shard 8 GiB of rows, which take about half of that in tables. Its bounds stay, as those of any pre-split.
+	maxShardRunCount = 32
+)
 
 // runWithProgress is runRequests, but periodically and finally stores the result of addProgress.
 func (step *restoreStep) runWithProgress(work *dispatcher, requests []*backuppb.WorkRequest, addProgress func(*backuppb.RestoreRecord)) error {
@@ -75,7 +79,7 @@ func (step *restoreStep) splitAtRows() error {
 	}
 	fileBytes := uint64(filePageCount * step.Tuning.PageBytes)
 	shardBytes := step.record.Restore.BaseRowBytes / uint64(minNodeShardCount*max(len(step.listActiveNodes()), 1))
-	shardBytes = min(max(shardBytes/2, fileBytes), 3*runFileCount*fileBytes/2)
+	shardBytes = min(max(shardBytes/2, fileBytes), maxShardRunCount*runFileCount*fileBytes)
 	var firstParts []*backuppb.RestorePart
 	for index, byteCount := 1, uint64(0); index < len(plan.Parts); index++ {
 		if previous := plan.Parts[index-1].Base; previous != plan.Parts[index].Base {
@@ -138,12 +142,36 @@ func (step *restoreStep) copyRows() error {
 		return next
 	}
 	requests := step.listPartRequests(plan.Parts, subtractSpans(step.listTargetSpans(), finished))
+	requests = interleaveByShard(requests, 2*maxNodeWorkCount*max(len(step.listActiveNodes()), 1), func(request *backuppb.WorkRequest) uint64 {
+		return step.Routes.Find(request.RestoreRows.Span.Start).GetShard().GetId()
+	})
 	return step.runWithProgress(work, requests, func(record *backuppb.RestoreRecord) {
 		finished = keyspan.Merge(finished)
 		if progress := (&backuppb.RestoreRecord{FinishedSpans: pb.NewSpans(finished)}); progress.SizeVT() < directory.MaxSettingBytes/2 {
 			record.FinishedSpans, record.Restore.RestoredRowCount, record.Restore.RestoredRowBytes = progress.FinishedSpans, rowCount, rowBytes
 		}
 	})
+}
+
+// interleaveByShard reorders requests, which are in key order, so that groupSize adjacent shards take turns. All nodes then have work,
+// and each shard gets ascending keys, whose tables no merge rewrites.
+func interleaveByShard[Request any](requests []Request, groupSize int, getShardID func(Request) uint64) (interleaved []Request) {
+	var shards [][]Request
+	for index, request := range requests {
+		if index == 0 || getShardID(request) != getShardID(requests[index-1]) {
+			shards = append(shards, nil)
+		}
+		shards[len(shards)-1] = append(shards[len(shards)-1], request)
+	}
+	for group := range slices.Chunk(shards, groupSize) {
+		for len(group) > 0 {
+			for index, remaining := range group {
+				interleaved, group[index] = append(interleaved, remaining[0]), remaining[1:]
+			}
+			group = slices.DeleteFunc(group, func(remaining []Request) bool { return len(remaining) == 0 })
+		}
+	}
+	return interleaved
 }
 
 // listLeader returns the node from which the request's rows need not be forwarded.
