@@ -19,5 +19,7 @@ func TestOneUserCannotTakeTheConnectionsOfOthers(t *testing.T) {
 		}
 		return count
 	}
-	require.Equal(t, []int{32, 16, 100}, []int{countAdmitted("greedy"), countAdmitted("other"), countAdmitted(security.AdminUser)})
+	require.Equal(t, []int{32, 16, 8}, []int{countAdmitted("greedy"), countAdmitted("second"), countAdmitted("third")})
+	require.Equal(t, 16, countAdmitted(security.AdminUser), "8 connections remain free, and its reserve is 16")
+	require.Equal(t, 100, countAdmitted(security.NodeUser))
 }

@@ -21,6 +21,8 @@ const (
 	evenSideSampleCount = sampleCount * 2 / 5
 	// A shard that gets few requests keeps no samples.
 	unsampledRequestCount = 256
+	// A write that weighs several sampleIntervals is that many samples, up to maxSamplesPerRequest.
+	maxSamplesPerRequest = 4
 )
 
 // Each of these counts as much as one request.
@@ -39,26 +41,35 @@ type Sampler struct {
 	// extraRowCount counts the mutations after the first of each request.
 	extraRowCount, writtenBytes uint64
 	extents                     []requestExtent
+	largeSampleCount            uint64
 }
 
 // RecordRequest counts request, whose routing key is key.
 func (sampler *Sampler) RecordRequest(key []byte, request *pb.Request) {
+	previousCount := sampler.GetWeightedRequestCount(0)
 	for index, mutation := range request.Write.GetMutations() {
 		sampler.extraRowCount += uint64(min(index, 1))
 		sampler.writtenBytes += uint64(len(mutation.Value))
 	}
-	var sample *requestExtent
-	switch sampler.requestCount++; {
+	sampler.requestCount++
+	switch weight := sampler.GetWeightedRequestCount(0) - previousCount; {
+	case weight >= sampleInterval: // A shard can be busy with a few of these per second.
+		for range min(weight/sampleInterval, maxSamplesPerRequest) {
+			sampler.addSample(sampler.largeSampleCount, key, request)
+			sampler.largeSampleCount++
+		}
 	case sampler.requestCount <= unsampledRequestCount:
-		return
-	case len(sampler.extents) < sampleCount:
-		sampler.extents = append(sampler.extents, requestExtent{})
-		sample = &sampler.extents[len(sampler.extents)-1]
-	case sampler.requestCount%sampleInterval == 0:
-		sample = &sampler.extents[sampler.requestCount/sampleInterval%sampleCount]
-	default:
-		return
+	case len(sampler.extents) < sampleCount || sampler.requestCount%sampleInterval == 0:
+		sampler.addSample(sampler.requestCount/sampleInterval, key, request)
 	}
+}
+
+// addSample replaces the sample at index, modulo sampleCount, once there are that many.
+func (sampler *Sampler) addSample(index uint64, key []byte, request *pb.Request) {
+	if len(sampler.extents) < sampleCount {
+		index, sampler.extents = uint64(len(sampler.extents)), append(sampler.extents, requestExtent{})
+	}
+	sample := &sampler.extents[index%sampleCount]
 	sample.sequence = sampler.requestCount
 	highest := key
 	for _, mutation := range request.Write.GetMutations() {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/tuple"
 )
 
 // sampleChannels records writes of an index row and a message row, in channelCount channels.
@@ -30,4 +31,18 @@ func TestLoadSplitKeyIsAChannelBoundaryNearTheMiddle(t *testing.T) {
 
 func TestLoadSplitDoesNotDivideOneChannel(t *testing.T) {
 	require.Nil(t, sampleChannels(1).FindSplitKey())
+}
+
+func TestFewLargeBatchesSufficeForASplitKey(t *testing.T) {
+	var sampler Sampler
+	for index := range 40 {
+		write := &pb.WriteRequest{}
+		for row := range 500 {
+			write.Mutations = append(write.Mutations, &pb.Mutation{Key: tuple.MustPack(1, index*17%40, row)})
+		}
+		sampler.RecordRequest(write.Mutations[0].Key, &pb.Request{Write: write})
+	}
+	splitKey := string(sampler.FindSplitKey())
+	require.Greater(t, splitKey, string(tuple.MustPack(1, 10)))
+	require.Less(t, splitKey, string(tuple.MustPack(1, 30)))
 }
