@@ -39,6 +39,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Retention policies](retention.md)
 - [Ages in elapsed time](clock-history.md)
 - [Timestamp keys, several preconditions and counters](extended-writes.md)
+- [Adds to one counter share a round](counter-groups.md)
 - [Backups that honour purges](backups.md)
 - [Change files](change-files.md)
 - [Feeds and backups after outages](backup-outages.md)

@@ -530,7 +530,9 @@ type CommitPlan struct {
 	// The write crosses shards, and its preconditions and adds are read before the decision.
 	IsVerified bool `protobuf:"varint,3,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
 	// If not zero, the write aborts if the key of a point delete has a row above this timestamp. The rerun of a named purge sets it.
-	KeyCutoff     uint64 `protobuf:"fixed64,10,opt,name=key_cutoff,json=keyCutoff,proto3" json:"key_cutoff,omitempty"`
+	KeyCutoff uint64 `protobuf:"fixed64,10,opt,name=key_cutoff,json=keyCutoff,proto3" json:"key_cutoff,omitempty"`
+	// If not zero, the verified writes with this value share a round, and their adds do not conflict.
+	CounterGroup  uint64 `protobuf:"fixed64,110,opt,name=counter_group,json=counterGroup,proto3" json:"counter_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +591,13 @@ func (x *CommitPlan) GetIsVerified() bool {
 func (x *CommitPlan) GetKeyCutoff() uint64 {
 	if x != nil {
 		return x.KeyCutoff
+	}
+	return 0
+}
+
+func (x *CommitPlan) GetCounterGroup() uint64 {
+	if x != nil {
+		return x.CounterGroup
 	}
 	return 0
 }
@@ -3613,7 +3622,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x03add\x18\x03 \x01(\x12H\x02R\x03add\x88\x01\x01B\x17\n" +
 	"\x15_key_timestamp_offsetB\x19\n" +
 	"\x17_value_timestamp_offsetB\x06\n" +
-	"\x04_add\"\x8c\x01\n" +
+	"\x04_add\"\xb1\x01\n" +
 	"\n" +
 	"CommitPlan\x12#\n" +
 	"\rmin_timestamp\x18\x01 \x01(\x06R\fminTimestamp\x12\x19\n" +
@@ -3622,7 +3631,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"isVerified\x12\x1d\n" +
 	"\n" +
 	"key_cutoff\x18\n" +
-	" \x01(\x06R\tkeyCutoff\"\xc8\x01\n" +
+	" \x01(\x06R\tkeyCutoff\x12#\n" +
+	"\rcounter_group\x18n \x01(\x06R\fcounterGroup\"\xc8\x01\n" +
 	"\fPrecondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fif_timestamp\x18\x02 \x01(\x06R\vifTimestamp\x12\x1b\n" +

@@ -340,6 +340,14 @@ func (m *CommitPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CounterGroup != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CounterGroup))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf1
+	}
 	if m.KeyCutoff != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyCutoff))
@@ -3307,6 +3315,9 @@ func (m *CommitPlan) SizeVT() (n int) {
 	if m.KeyCutoff != 0 {
 		n += 9
 	}
+	if m.CounterGroup != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5074,6 +5085,16 @@ func (m *CommitPlan) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.KeyCutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 110:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CounterGroup", wireType)
+			}
+			m.CounterGroup = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CounterGroup = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -12320,6 +12341,16 @@ func (m *CommitPlan) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.KeyCutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 110:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CounterGroup", wireType)
+			}
+			m.CounterGroup = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CounterGroup = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

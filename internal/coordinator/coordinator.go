@@ -73,6 +73,8 @@ type Stats struct {
 	SuspendingReadCount uint64
 	// CommitCount and AbortCount are the decisions that this node logged or resumed.
 	CommitCount, AbortCount uint64
+	// GroupedCommitCount is the number of those commits that belong to a counter group.
+	GroupedCommitCount uint64
 	// DecisionQueryCount is the number of times that an old prepared part asked its home shard.
 	DecisionQueryCount uint64
 	// RelayCount is the number of requests that this node passed on to a leader for another node.

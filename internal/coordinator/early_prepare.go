@@ -23,6 +23,9 @@ func (coordinator *Coordinator) observeCrossShardProposal(shardID identity.Shard
 	respond Responder,
 ) Responder {
 	led, id := coordinator.getOrCreateLedShard(shardID), shardpb.ConvertRequestID(request.Id)
+	if request.Plan.GetCounterGroup() != 0 {
+		return led.addGroupMember(request, respond)
+	}
 	if !state.CanPrepareEarly(request) || led.commits[id] != nil {
 		return respond
 	}

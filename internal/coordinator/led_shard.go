@@ -28,6 +28,9 @@ type ledShard struct {
 	id          identity.ShardID
 	state       *shard.State
 	commits     map[tombstone.RequestID]*commit
+	// lastGroup is the latest counter group. unappliedMembers are the writes of groups that have no commit yet.
+	lastGroup        *counterGroup
+	unappliedMembers map[tombstone.RequestID]*groupMember
 	// checkedState is the state at the last check of the prepared parts.
 	checkedState     *shard.State
 	isCheckScheduled bool
@@ -50,7 +53,7 @@ func (coordinator *Coordinator) getOrCreateLedShard(shardID identity.ShardID) *l
 		led = &ledShard{
 			coordinator: coordinator, id: shardID, state: new(shard.State),
 			commits: map[tombstone.RequestID]*commit{}, querying: map[tombstone.RequestID]bool{},
-			suspensionQueues: map[string]*suspensionQueue{},
+			suspensionQueues: map[string]*suspensionQueue{}, unappliedMembers: map[tombstone.RequestID]*groupMember{},
 		}
 		led.queryJob = led.newJob(requestTimeout)
 		coordinator.ledShards[shardID] = led
@@ -100,7 +103,9 @@ func (coordinator *Coordinator) observeLeadershipLost(shardID identity.ShardID) 
 	delete(coordinator.ledShards, shardID)
 	led.queryJob.isCancelled = true
 	for _, id := range slices.SortedFunc(maps.Keys(led.commits), tombstone.RequestID.Compare) {
-		led.commits[id].stop()
+		if commit := led.commits[id]; commit != nil { // The end of one may end the others of its counter group.
+			commit.stop()
+		}
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 // An add fails while a cross-shard write is prepared on its counter, and a logged failure costs nearly as much as a commit. The
-// leader therefore logs the writes of one counter in their order of arrival, each after the preceding cross-shard write has finished.
+// leader therefore logs the writes of one counter in their order of arrival, each after the preceding cross-shard write or group has finished.
 // A waiting write is in no log and holds no key, so nothing deadlocks. Apply detects every conflict without this queue.
 
 const (
@@ -32,6 +32,9 @@ type counterQueue struct {
 	// running are the writes that the log has, that wait for their exposure, or that have a prepared part in the shard.
 	running          []*queuedWrite
 	isCheckScheduled bool
+	// openGroup has the writes of the group openGroupID while releaseGroup submits them.
+	openGroupID uint64
+	openGroup   []*queuedWrite
 }
 
 type queuedWrite struct {
@@ -87,7 +90,7 @@ func (queue *counterQueue) detachWrite(write *queuedWrite, ready []*queuedWrite)
 		}
 	}
 	for _, successor := range write.successors {
-		if successor.predecessorCount--; successor.predecessorCount == 0 {
+		if successor.predecessorCount--; successor.predecessorCount == 0 && !successor.isReleased {
 			ready = append(ready, successor)
 		}
 	}
@@ -190,7 +193,7 @@ func (proposer *proposer) releaseQueuedWrites() {
 	var ready []*queuedWrite
 	state, leadership, now := replica.state, replica.leadership, replica.host.Loop.GetMonotonicTime()
 	queue.running = slices.DeleteFunc(queue.running, func(write *queuedWrite) bool {
-		isFinished := state.FindPending(write.id) == nil && state.FindPrepared(write.id) == nil && !proposer.unapplied.containsID(write.id) &&
+		isFinished := write.predecessorCount == 0 && state.FindPending(write.id) == nil && state.FindPrepared(write.id) == nil && !proposer.unapplied.containsID(write.id) &&
 			!slices.ContainsFunc(proposer.deferred, func(deferred deferredProposal) bool {
 				return deferred.write != nil && shardpb.ConvertRequestID(deferred.write.Id) == write.id
 			})
@@ -204,19 +207,22 @@ func (proposer *proposer) releaseQueuedWrites() {
 	})
 	for index := 0; index < len(ready) && replica.leadership == leadership; index++ {
 		write := ready[index]
-		if proposer.waitForBlockingPart(write) {
+		if proposer.waitForBlockingPart(write) || proposer.releaseGroup(write) {
 			continue
 		}
-		attempts := write.attempts
-		write.isReleased, write.attempts = true, nil
-		for _, attempt := range attempts {
-			replica.host.proposalBytes -= attempt.byteCount
-			replica.WriteGuarded(attempt.write, attempt.guard, attempt.respond)
-		}
-		if !write.isRunning { // It was refused or deferred, or one entry applies it before those of its successors.
+		if proposer.submitAttempts(write); !write.isRunning { // It was refused or deferred, or one entry applies it before those of its successors.
 			ready = queue.detachWrite(write, ready)
 			delete(queue.writes, write.id)
 		}
+	}
+}
+
+func (proposer *proposer) submitAttempts(write *queuedWrite) {
+	attempts := write.attempts
+	write.isReleased, write.attempts = true, nil
+	for _, attempt := range attempts {
+		proposer.replica.host.proposalBytes -= attempt.byteCount
+		proposer.replica.WriteGuarded(attempt.write, attempt.guard, attempt.respond)
 	}
 }
 

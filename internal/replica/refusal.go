@@ -6,6 +6,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // maxCrossShardCount bounds a shard's unfinished cross-shard writes: every read searches them.
@@ -80,6 +81,8 @@ func findRefusal(view *leaderView, resources resourceChecker, next candidate) (f
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "the cross-shard write began at %d, below the GC threshold %d of shard %d",
 			prepare.PendingTimestamp, gcThreshold, shardID)
 		failure.Timestamp = uint64(gcThreshold)
+	case prepare.GetPart().GetPlan().GetCounterGroup() != 0 && !version.CounterGroups.IsEnabled(state.ClusterVersion):
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d has yet to log cluster version %d", shardID, version.CounterGroups)
 	case rows == nil:
 	case view.proposalBytes > limitFactor*view.maxProposalBytes || view.isApplyPaused && prepare == nil:
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,

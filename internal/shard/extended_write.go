@@ -48,27 +48,51 @@ func NeedsVerification(request *pb.WriteRequest) bool {
 
 // planWrite completes an extended write that its home shard applies at timestamp.
 func (state *State) planWrite(request *pb.WriteRequest, timestamp hlc.Timestamp) {
+	counterGroup := request.Plan.GetCounterGroup()
 	request.Plan = &pb.CommitPlan{MinTimestamp: uint64(timestamp), KeyCutoff: request.Plan.GetKeyCutoff()}
 	if state.ContainsWriteAt(request, timestamp) {
 		request.Plan.IsExact = true
 	} else {
-		request.Plan.IsVerified = NeedsVerification(request)
+		if request.Plan.IsVerified = NeedsVerification(request); request.Plan.IsVerified {
+			request.Plan.CounterGroup = counterGroup
+		}
 		state.recordStampedKeys(request, timestamp)
 	}
 }
 
-// hasOtherPartOn reports whether a write other than id, prepared at or below timestamp, may change one of keys.
-func (state *State) hasOtherPartOn(keys [][]byte, id tombstone.RequestID, timestamp hlc.Timestamp) bool {
-	return slices.ContainsFunc(state.Prepared, func(prepared *PreparedWrite) bool {
-		return prepared.GetRequestID() != id && hlc.Timestamp(prepared.Timestamp) <= timestamp &&
-			slices.ContainsFunc(keys, func(key []byte) bool { return prepared.Overlaps(keyspan.FromKey(key)) })
-	})
+// VerifiedWrite describes the reader of the keys of preconditions and adds.
+type VerifiedWrite struct {
+	ID     tombstone.RequestID
+	Commit hlc.Timestamp
+	// CounterGroup is zero if the write has none. GroupTimestamp is the first commit timestamp of that group.
+	CounterGroup   uint64
+	GroupTimestamp hlc.Timestamp
+}
+
+// hasOtherPartOn reports whether another write than reader, prepared at or below its commit timestamp, may change one of keys.
+// The adds of its counter group do not count.
+func (state *State) hasOtherPartOn(keys [][]byte, reader VerifiedWrite) bool {
+	if len(state.Prepared) == 0 {
+		return false
+	}
+	for _, key := range keys {
+		span := keyspan.FromKey(key)
+		for _, prepared := range state.Prepared {
+			isInGroup := reader.CounterGroup != 0 && prepared.Part.Plan.GetCounterGroup() == reader.CounterGroup
+			if hlc.Timestamp(prepared.Timestamp) <= reader.Commit && !(isInGroup && prepared.AddsTo(key)) && prepared.Overlaps(span) &&
+				prepared.GetRequestID() != reader.ID {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // hasContendedAdd reports whether part adds to a key of the shard that another prepared write may change. If both were
 // prepared, each would abort the other.
 func (state *State) hasContendedAdd(part *pb.WriteRequest) bool {
-	return part.GetPlan().GetIsVerified() && state.hasOtherPartOn(part.ListReadKeys(), tombstone.RequestID{}, hlc.MaxTimestamp)
+	return part.GetPlan().GetIsVerified() &&
+		state.hasOtherPartOn(part.ListReadKeys(), VerifiedWrite{Commit: hlc.MaxTimestamp, CounterGroup: part.Plan.CounterGroup})
 }
 
 // evaluateExtended is evaluateWrite for the shard's keys of an extended write.
@@ -78,7 +102,7 @@ func (machine *Machine) evaluateExtended(request *pb.WriteRequest, timestamp hlc
 	keys := slices.DeleteFunc(shardpb.ListEvaluatedKeys(request), func(key []byte) bool { return !span.ContainsKey(key) })
 	if len(keys) == 0 {
 		return success, nil, nil
-	} else if machine.state.hasOtherPartOn(keys, tombstone.RequestID{}, timestamp) {
+	} else if machine.state.hasOtherPartOn(keys, VerifiedWrite{Commit: timestamp, CounterGroup: request.Plan.GetCounterGroup()}) {
 		return storedResult{code: pb.ErrorCode_ERROR_CODE_CONFLICT}, nil, nil
 	}
 	machine.insertTombstones()
@@ -118,11 +142,12 @@ func readOperands(view *lsm.View, keys [][]byte, timestamp hlc.Timestamp) (rows 
 	return rows, nil
 }
 
-// ReadForCommit returns the rows that the verified write id sees if it commits at commit. keys are sorted, and state has reached
-// commit. A refusal is returned as a *pb.Error. It may block.
-func (machine *Machine) ReadForCommit(state *State, id tombstone.RequestID, keys [][]byte, commit hlc.Timestamp) ([]*pb.Row, error) {
+// ReadForCommit returns the rows that write sees, apart from the adds of its counter group. keys are sorted, and state has reached
+// its commit timestamp. A refusal is returned as a *pb.Error. It may block.
+func (machine *Machine) ReadForCommit(state *State, write VerifiedWrite, keys [][]byte) ([]*pb.Row, error) {
+	commit := write.Commit
 	aborted := pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "a concurrent write has the key of a precondition or add")
-	if state.hasOtherPartOn(keys, id, commit) { // Waiting could deadlock.
+	if state.hasOtherPartOn(keys, write) { // Waiting could deadlock.
 		return nil, aborted
 	}
 	withoutParts := *state
@@ -132,6 +157,14 @@ func (machine *Machine) ReadForCommit(state *State, id tombstone.RequestID, keys
 		return nil, failure
 	}
 	defer view.Release()
+	if write.CounterGroup != 0 { // Another change between the group's adds would reset its sum.
+		for _, key := range keys {
+			hasChanges, err := view.HasChanges(keyspan.FromKey(key), write.GroupTimestamp-1, commit)
+			if hasChanges || err != nil || write.GroupTimestamp <= state.getHistoryStart(view) {
+				return nil, cmp.Or(err, error(aborted))
+			}
+		}
+	}
 	earlierRows, earlierErr := readOperands(view, keys, commit-1)
 	rows, err := readOperands(view, keys, commit)
 	// A write that ties with this one is neither before nor after it.

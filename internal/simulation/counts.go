@@ -77,6 +77,7 @@ func (counts Counts) addNode(process *node.Node) {
 		"log: torn tails":                           countIf(store.Log.HadTornTail),
 		"log: corruption found":                     countIf(store.Log.Corruption != nil),
 		"coordinator: commits":                      coordinator.CommitCount,
+		"coordinator: commits in a counter group":   coordinator.GroupedCommitCount,
 		"coordinator: aborts":                       coordinator.AbortCount,
 		"coordinator: decision queries":             coordinator.DecisionQueryCount,
 		"coordinator: hedged session reads":         coordinator.SessionHedgeCount,

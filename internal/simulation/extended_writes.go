@@ -18,6 +18,8 @@ const (
 	extendedSeedDivisor = 5
 	// The counter and the channel of a key's index follow that key.
 	counterSuffix, channelSuffix = "#counter", "/"
+	// No write has a key with absentSuffix.
+	absentSuffix = "#absent"
 	// maxAddCount is the number of powers of four in a total.
 	maxAddCount = 31
 	// valueTimestampOffset follows the marker of a value.
@@ -91,8 +93,23 @@ func (cluster *cluster) drawExtendedWrite() *pb.WriteRequest {
 	return write
 }
 
+// runAddBurst starts several writes with one home key and one counter, so that all but the first can form a counter group.
+func (cluster *cluster) runAddBurst() {
+	random, client := cluster.random, drawElement(cluster.random, cluster.clients...)
+	homeIndex, counterIndex := random.IntN(cluster.keyCount), random.IntN(cluster.keyCount)
+	for count := 3 + random.IntN(4); count > 0 && cluster.history.activeCount < 2*maxActiveCount; count-- {
+		put := &pb.Mutation{Key: makeKey(drawElement(random, homeIndex, homeIndex, cluster.drawBusyIndex())), Value: cluster.drawValue()}
+		write := &pb.WriteRequest{
+			Mutations:     append(cluster.makeAdds(counterIndex), put),
+			Preconditions: []*pb.Precondition{{Key: append(makeKey(homeIndex), absentSuffix...), IfAbsent: true}},
+		}
+		client.runWrite(write, cutoffFromClient, func(*pb.Error) {})
+	}
+}
+
 // scheduleExtendedWrites also polls the channels, and splits them at timestamps that are about to be issued.
 func (cluster *cluster) scheduleExtendedWrites() {
+	cluster.scheduleRepeated(6*cluster.callInterval, cluster.runAddBurst)
 	cluster.scheduleRepeated(2*cluster.callInterval, func() {
 		for count := 1 + cluster.random.IntN(3); count > 0 && cluster.history.activeCount < maxActiveCount; count-- {
 			drawElement(cluster.random, cluster.clients...).runWrite(cluster.drawExtendedWrite(), cutoffFromClient, func(*pb.Error) {})

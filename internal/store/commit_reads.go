@@ -6,16 +6,14 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
-	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
-	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 // ReadForCommit is shard.Machine.ReadForCommit for those of keys that lie in the descriptor which done gets.
-// The shard first reaches commit, which may be above every timestamp that the cluster has issued.
-func (store *Store) ReadForCommit(id identity.ShardID, write tombstone.RequestID, keys [][]byte, commit hlc.Timestamp,
+// The shard first reaches write.Commit, which may be above every timestamp that the cluster has issued.
+func (store *Store) ReadForCommit(id identity.ShardID, write shard.VerifiedWrite, keys [][]byte,
 	done func(*pb.ShardDescriptor, []*pb.Row, *pb.Error),
 ) {
 	target, failure := store.findReplica(id)
@@ -25,13 +23,13 @@ func (store *Store) ReadForCommit(id identity.ShardID, write tombstone.RequestID
 	}
 	machine := target.GetMachine()
 	state := machine.GetState()
-	if state.HighestTimestamp < commit {
-		order := &shardpb.Command_Order{Order: &shardpb.Order{Resolve: &shardpb.Resolve{CommitTimestamp: uint64(commit)}}}
+	if state.HighestTimestamp < write.Commit {
+		order := &shardpb.Command_Order{Order: &shardpb.Order{Resolve: &shardpb.Resolve{CommitTimestamp: uint64(write.Commit)}}}
 		target.Propose(&shardpb.Command{Kind: order}, func(result shard.Result) {
 			if result.Error != nil {
 				done(nil, nil, result.Error)
 			} else {
-				store.ReadForCommit(id, write, keys, commit, done)
+				store.ReadForCommit(id, write, keys, done)
 			}
 		})
 		return
@@ -43,7 +41,7 @@ func (store *Store) ReadForCommit(id identity.ShardID, write tombstone.RequestID
 	}
 	var rows []*pb.Row
 	env.RunTask(store.options.Executor, store.options.Loop, env.TaskRead, func() (err error) {
-		rows, err = machine.ReadForCommit(state, write, keys, commit)
+		rows, err = machine.ReadForCommit(state, write, keys)
 		return err
 	}, func(err error) {
 		switch refusal, isRefusal := errors.AsType[*pb.Error](err); {

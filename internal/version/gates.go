@@ -79,6 +79,9 @@ var GatedFields = map[string]Gate{
 	"tidemark.manifest.Table.continues_run": BoundedTables,
 	"tidemark.manifest.Table.start":         BoundedTables,
 
+	"tidemark.v1.CommitPlan.counter_group":  CounterGroups,
+	"tidemark.shard.v1.Decide.preceding_id": CounterGroups,
+
 	"tidemark.shard.v1.Command.merge_step":         ShardMerges,
 	"tidemark.recovery.v1.Plan.detaches_backup":    Backups,
 	"tidemark.shard.v1.Command.restore":            Backups,

@@ -6,6 +6,8 @@ const (
 	LeaderPlacement Gate = 7
 	// DelegatedFloorPolls lets the leader of a participant run the floor poll of a cross-shard write.
 	DelegatedFloorPolls Gate = 7
+	// CounterGroups lets cross-shard writes that add to one counter share a round.
+	CounterGroups Gate = 7
 	// BoundedTables divides a sorted run into table files of bounded size.
 	BoundedTables Gate = 7
 	// LargeShards raises the default size at which a shard splits. A node of 0.13.0 would split the merged shards again.

@@ -626,8 +626,11 @@ type OperandQuery struct {
 	Keys [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// If zero, the response has only the shard's latest timestamp.
 	CommitTimestamp uint64 `protobuf:"fixed64,3,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The write's counter group, if it has one, and that group's first commit timestamp.
+	CounterGroup   uint64 `protobuf:"fixed64,4,opt,name=counter_group,json=counterGroup,proto3" json:"counter_group,omitempty"`
+	GroupTimestamp uint64 `protobuf:"fixed64,5,opt,name=group_timestamp,json=groupTimestamp,proto3" json:"group_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OperandQuery) Reset() {
@@ -677,6 +680,20 @@ func (x *OperandQuery) GetKeys() [][]byte {
 func (x *OperandQuery) GetCommitTimestamp() uint64 {
 	if x != nil {
 		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *OperandQuery) GetCounterGroup() uint64 {
+	if x != nil {
+		return x.CounterGroup
+	}
+	return 0
+}
+
+func (x *OperandQuery) GetGroupTimestamp() uint64 {
+	if x != nil {
+		return x.GroupTimestamp
 	}
 	return 0
 }
@@ -1868,11 +1885,13 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"KIND_FENCE\x10\x02\x12\x0f\n" +
 	"\vKIND_RESUME\x10\x03\x12\x0f\n" +
 	"\vKIND_CANCEL\x10\x04\x12\x13\n" +
-	"\x0fKIND_COORDINATE\x10\x05\"u\n" +
+	"\x0fKIND_COORDINATE\x10\x05\"\xc3\x01\n" +
 	"\fOperandQuery\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12)\n" +
-	"\x10commit_timestamp\x18\x03 \x01(\x06R\x0fcommitTimestamp\"`\n" +
+	"\x10commit_timestamp\x18\x03 \x01(\x06R\x0fcommitTimestamp\x12#\n" +
+	"\rcounter_group\x18\x04 \x01(\x06R\fcounterGroup\x12'\n" +
+	"\x0fgroup_timestamp\x18\x05 \x01(\x06R\x0egroupTimestamp\"`\n" +
 	"\x0eRetentionQuery\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12'\n" +
 	"\x05after\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x05after\"~\n" +

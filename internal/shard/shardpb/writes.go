@@ -188,6 +188,13 @@ func (prepared *PreparedWrite) Overlaps(span keyspan.Span) bool {
 	return false
 }
 
+// AddsTo reports whether the part, which SortPart has sorted, adds to the counter key.
+func (prepared *PreparedWrite) AddsTo(key []byte) bool {
+	mutations := prepared.GetPart().GetMutations()
+	index, isFound := slices.BinarySearchFunc(mutations, key, func(next *pb.Mutation, key []byte) int { return bytes.Compare(next.Key, key) })
+	return isFound && mutations[index].IsAdd()
+}
+
 // GetPurgeCutoff returns the cutoff of request, or zero if it has no range deletes.
 func GetPurgeCutoff(request *pb.WriteRequest) hlc.Timestamp {
 	if len(request.GetRangeDeletes()) == 0 {

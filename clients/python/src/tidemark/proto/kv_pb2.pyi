@@ -111,16 +111,18 @@ class Computation(_message.Message):
     def __init__(self, key_timestamp_offset: _Optional[int] = ..., value_timestamp_offset: _Optional[int] = ..., add: _Optional[int] = ...) -> None: ...
 
 class CommitPlan(_message.Message):
-    __slots__ = ("min_timestamp", "is_exact", "is_verified", "key_cutoff")
+    __slots__ = ("min_timestamp", "is_exact", "is_verified", "key_cutoff", "counter_group")
     MIN_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     IS_EXACT_FIELD_NUMBER: _ClassVar[int]
     IS_VERIFIED_FIELD_NUMBER: _ClassVar[int]
     KEY_CUTOFF_FIELD_NUMBER: _ClassVar[int]
+    COUNTER_GROUP_FIELD_NUMBER: _ClassVar[int]
     min_timestamp: int
     is_exact: bool
     is_verified: bool
     key_cutoff: int
-    def __init__(self, min_timestamp: _Optional[int] = ..., is_exact: bool = ..., is_verified: bool = ..., key_cutoff: _Optional[int] = ...) -> None: ...
+    counter_group: int
+    def __init__(self, min_timestamp: _Optional[int] = ..., is_exact: bool = ..., is_verified: bool = ..., key_cutoff: _Optional[int] = ..., counter_group: _Optional[int] = ...) -> None: ...
 
 class Precondition(_message.Message):
     __slots__ = ("key", "if_timestamp", "if_absent", "if_not_purged", "source_timestamp")
@@ -263,14 +265,39 @@ class Row(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., timestamp: _Optional[int] = ...) -> None: ...
 
 class GetRequest(_message.Message):
-    __slots__ = ("key", "read_timestamp", "replica_node_id")
+    __slots__ = ("key", "read_timestamp", "replica_node_id", "session")
     KEY_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     REPLICA_NODE_ID_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     read_timestamp: int
     replica_node_id: int
-    def __init__(self, key: _Optional[bytes] = ..., read_timestamp: _Optional[int] = ..., replica_node_id: _Optional[int] = ...) -> None: ...
+    session: SessionRead
+    def __init__(self, key: _Optional[bytes] = ..., read_timestamp: _Optional[int] = ..., replica_node_id: _Optional[int] = ..., session: _Optional[_Union[SessionRead, _Mapping]] = ...) -> None: ...
+
+class SessionRead(_message.Message):
+    __slots__ = ("cluster_id", "min_timestamp")
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    MIN_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    cluster_id: int
+    min_timestamp: int
+    def __init__(self, cluster_id: _Optional[int] = ..., min_timestamp: _Optional[int] = ...) -> None: ...
+
+class SessionToken(_message.Message):
+    __slots__ = ("cluster_id", "segments")
+    class Segment(_message.Message):
+        __slots__ = ("start", "min_timestamp")
+        START_FIELD_NUMBER: _ClassVar[int]
+        MIN_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+        start: bytes
+        min_timestamp: int
+        def __init__(self, start: _Optional[bytes] = ..., min_timestamp: _Optional[int] = ...) -> None: ...
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    SEGMENTS_FIELD_NUMBER: _ClassVar[int]
+    cluster_id: int
+    segments: _containers.RepeatedCompositeFieldContainer[SessionToken.Segment]
+    def __init__(self, cluster_id: _Optional[int] = ..., segments: _Optional[_Iterable[_Union[SessionToken.Segment, _Mapping]]] = ...) -> None: ...
 
 class GetResponse(_message.Message):
     __slots__ = ("row", "read_timestamp")
@@ -339,7 +366,7 @@ class GetUsageResponse(_message.Message):
     def __init__(self, row_count: _Optional[int] = ..., byte_count: _Optional[int] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ("span", "read_timestamp", "replica_node_id", "limit", "reverse", "written_after", "keys_only", "count_only", "strict", "accepts_compression")
+    __slots__ = ("span", "read_timestamp", "replica_node_id", "limit", "reverse", "written_after", "keys_only", "count_only", "strict", "accepts_compression", "session")
     SPAN_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     REPLICA_NODE_ID_FIELD_NUMBER: _ClassVar[int]
@@ -350,6 +377,7 @@ class ScanRequest(_message.Message):
     COUNT_ONLY_FIELD_NUMBER: _ClassVar[int]
     STRICT_FIELD_NUMBER: _ClassVar[int]
     ACCEPTS_COMPRESSION_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
     span: Span
     read_timestamp: int
     replica_node_id: int
@@ -360,7 +388,8 @@ class ScanRequest(_message.Message):
     count_only: bool
     strict: bool
     accepts_compression: bool
-    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., replica_node_id: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ..., written_after: _Optional[int] = ..., keys_only: bool = ..., count_only: bool = ..., strict: bool = ..., accepts_compression: bool = ...) -> None: ...
+    session: SessionRead
+    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., replica_node_id: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ..., written_after: _Optional[int] = ..., keys_only: bool = ..., count_only: bool = ..., strict: bool = ..., accepts_compression: bool = ..., session: _Optional[_Union[SessionRead, _Mapping]] = ...) -> None: ...
 
 class ScanResponse(_message.Message):
     __slots__ = ("rows", "read_timestamp", "remaining_span", "row_count")
@@ -483,7 +512,7 @@ class ResponseBatch(_message.Message):
     def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., batch_interval_microseconds: _Optional[int] = ..., credit: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "routes", "timestamp", "has_backlog", "is_rate_limited", "precondition_index", "add_position")
+    __slots__ = ("code", "message", "routes", "timestamp", "has_backlog", "is_rate_limited", "precondition_index", "add_position", "read_timestamp")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     ROUTES_FIELD_NUMBER: _ClassVar[int]
@@ -492,6 +521,7 @@ class Error(_message.Message):
     IS_RATE_LIMITED_FIELD_NUMBER: _ClassVar[int]
     PRECONDITION_INDEX_FIELD_NUMBER: _ClassVar[int]
     ADD_POSITION_FIELD_NUMBER: _ClassVar[int]
+    READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     code: ErrorCode
     message: str
     routes: _containers.RepeatedCompositeFieldContainer[Route]
@@ -500,7 +530,8 @@ class Error(_message.Message):
     is_rate_limited: bool
     precondition_index: int
     add_position: int
-    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., timestamp: _Optional[int] = ..., has_backlog: bool = ..., is_rate_limited: bool = ..., precondition_index: _Optional[int] = ..., add_position: _Optional[int] = ...) -> None: ...
+    read_timestamp: int
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., timestamp: _Optional[int] = ..., has_backlog: bool = ..., is_rate_limited: bool = ..., precondition_index: _Optional[int] = ..., add_position: _Optional[int] = ..., read_timestamp: _Optional[int] = ...) -> None: ...
 
 class ReplicaDescriptor(_message.Message):
     __slots__ = ("id", "role", "replaces_id")
@@ -559,12 +590,14 @@ class Route(_message.Message):
     def __init__(self, shard: _Optional[_Union[ShardDescriptor, _Mapping]] = ..., leader_node_id: _Optional[int] = ..., term: _Optional[int] = ...) -> None: ...
 
 class NodeAddress(_message.Message):
-    __slots__ = ("node_id", "address")
+    __slots__ = ("node_id", "address", "zone")
     NODE_ID_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    ZONE_FIELD_NUMBER: _ClassVar[int]
     node_id: int
     address: str
-    def __init__(self, node_id: _Optional[int] = ..., address: _Optional[str] = ...) -> None: ...
+    zone: str
+    def __init__(self, node_id: _Optional[int] = ..., address: _Optional[str] = ..., zone: _Optional[str] = ...) -> None: ...
 
 class GetRoutesRequest(_message.Message):
     __slots__ = ("span", "cursor", "max_route_count", "near_key")

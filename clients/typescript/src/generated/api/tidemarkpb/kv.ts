@@ -247,6 +247,7 @@ export interface CommitPlan {
   isExact: boolean;
   isVerified: boolean;
   keyCutoff: bigint;
+  counterGroup: bigint;
 }
 
 export interface Precondition {
@@ -331,6 +332,22 @@ export interface GetRequest {
   key: Buffer;
   readTimestamp: bigint;
   replicaNodeId: number;
+  session: SessionRead | undefined;
+}
+
+export interface SessionRead {
+  clusterId: bigint;
+  minTimestamp: bigint;
+}
+
+export interface SessionToken {
+  clusterId: bigint;
+  segments: SessionToken_Segment[];
+}
+
+export interface SessionToken_Segment {
+  start: Buffer;
+  minTimestamp: bigint;
 }
 
 export interface GetResponse {
@@ -384,6 +401,7 @@ export interface ScanRequest {
   countOnly: boolean;
   strict: boolean;
   acceptsCompression: boolean;
+  session: SessionRead | undefined;
 }
 
 export interface ScanResponse {
@@ -465,6 +483,7 @@ export interface Error {
   isRateLimited: boolean;
   preconditionIndex: number;
   addPosition: number;
+  readTimestamp: bigint;
 }
 
 export interface ReplicaDescriptor {
@@ -502,6 +521,7 @@ export interface Route {
 export interface NodeAddress {
   nodeId: number;
   address: string;
+  zone: string;
 }
 
 export interface GetRoutesRequest {
@@ -986,7 +1006,7 @@ export const Computation: MessageFns<Computation> = {
 };
 
 function createBaseCommitPlan(): CommitPlan {
-  return { minTimestamp: 0n, isExact: false, isVerified: false, keyCutoff: 0n };
+  return { minTimestamp: 0n, isExact: false, isVerified: false, keyCutoff: 0n, counterGroup: 0n };
 }
 
 export const CommitPlan: MessageFns<CommitPlan> = {
@@ -1008,6 +1028,12 @@ export const CommitPlan: MessageFns<CommitPlan> = {
         throw new globalThis.Error("value provided for field message.keyCutoff of type fixed64 too large");
       }
       writer.uint32(81).fixed64(message.keyCutoff);
+    }
+    if (message.counterGroup !== 0n) {
+      if (BigInt.asUintN(64, message.counterGroup) !== message.counterGroup) {
+        throw new globalThis.Error("value provided for field message.counterGroup of type fixed64 too large");
+      }
+      writer.uint32(881).fixed64(message.counterGroup);
     }
     return writer;
   },
@@ -1057,6 +1083,14 @@ export const CommitPlan: MessageFns<CommitPlan> = {
             message.keyCutoff = reader.fixed64() as bigint;
             continue;
           }
+          case 110: {
+            if (tag !== 881) {
+              break;
+            }
+
+            message.counterGroup = reader.fixed64() as bigint;
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1080,6 +1114,9 @@ export const CommitPlan: MessageFns<CommitPlan> = {
     message.isExact = object.isExact ?? false;
     message.isVerified = object.isVerified ?? false;
     message.keyCutoff = (object.keyCutoff !== undefined && object.keyCutoff !== null) ? BigInt(object.keyCutoff) : 0n;
+    message.counterGroup = (object.counterGroup !== undefined && object.counterGroup !== null)
+      ? BigInt(object.counterGroup)
+      : 0n;
     return message;
   },
 };
@@ -2197,7 +2234,7 @@ export const Row: MessageFns<Row> = {
 };
 
 function createBaseGetRequest(): GetRequest {
-  return { key: Buffer.alloc(0), readTimestamp: 0n, replicaNodeId: 0 };
+  return { key: Buffer.alloc(0), readTimestamp: 0n, replicaNodeId: 0, session: undefined };
 }
 
 export const GetRequest: MessageFns<GetRequest> = {
@@ -2213,6 +2250,9 @@ export const GetRequest: MessageFns<GetRequest> = {
     }
     if (message.replicaNodeId !== 0) {
       writer.uint32(24).uint32(message.replicaNodeId);
+    }
+    if (message.session !== undefined) {
+      SessionRead.encode(message.session, writer.uint32(922).fork()).join();
     }
     return writer;
   },
@@ -2254,6 +2294,14 @@ export const GetRequest: MessageFns<GetRequest> = {
             message.replicaNodeId = reader.uint32();
             continue;
           }
+          case 115: {
+            if (tag !== 922) {
+              break;
+            }
+
+            message.session = SessionRead.decode(reader, reader.uint32());
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -2276,6 +2324,226 @@ export const GetRequest: MessageFns<GetRequest> = {
       ? BigInt(object.readTimestamp)
       : 0n;
     message.replicaNodeId = object.replicaNodeId ?? 0;
+    message.session = (object.session !== undefined && object.session !== null)
+      ? SessionRead.fromPartial(object.session)
+      : undefined;
+    return message;
+  },
+};
+
+function createBaseSessionRead(): SessionRead {
+  return { clusterId: 0n, minTimestamp: 0n };
+}
+
+export const SessionRead: MessageFns<SessionRead> = {
+  encode(message: SessionRead, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.clusterId !== 0n) {
+      if (BigInt.asUintN(64, message.clusterId) !== message.clusterId) {
+        throw new globalThis.Error("value provided for field message.clusterId of type fixed64 too large");
+      }
+      writer.uint32(9).fixed64(message.clusterId);
+    }
+    if (message.minTimestamp !== 0n) {
+      if (BigInt.asUintN(64, message.minTimestamp) !== message.minTimestamp) {
+        throw new globalThis.Error("value provided for field message.minTimestamp of type fixed64 too large");
+      }
+      writer.uint32(17).fixed64(message.minTimestamp);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): SessionRead {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseSessionRead();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 9) {
+              break;
+            }
+
+            message.clusterId = reader.fixed64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 17) {
+              break;
+            }
+
+            message.minTimestamp = reader.fixed64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+
+  create(base?: DeepPartial<SessionRead>): SessionRead {
+    return SessionRead.fromPartial(base ?? {});
+  },
+  fromPartial(object: DeepPartial<SessionRead>): SessionRead {
+    const message = createBaseSessionRead();
+    message.clusterId = (object.clusterId !== undefined && object.clusterId !== null) ? BigInt(object.clusterId) : 0n;
+    message.minTimestamp = (object.minTimestamp !== undefined && object.minTimestamp !== null)
+      ? BigInt(object.minTimestamp)
+      : 0n;
+    return message;
+  },
+};
+
+function createBaseSessionToken(): SessionToken {
+  return { clusterId: 0n, segments: [] };
+}
+
+export const SessionToken: MessageFns<SessionToken> = {
+  encode(message: SessionToken, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.clusterId !== 0n) {
+      if (BigInt.asUintN(64, message.clusterId) !== message.clusterId) {
+        throw new globalThis.Error("value provided for field message.clusterId of type fixed64 too large");
+      }
+      writer.uint32(9).fixed64(message.clusterId);
+    }
+    for (const v of message.segments) {
+      SessionToken_Segment.encode(v!, writer.uint32(18).fork()).join();
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): SessionToken {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseSessionToken();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 9) {
+              break;
+            }
+
+            message.clusterId = reader.fixed64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.segments.push(SessionToken_Segment.decode(reader, reader.uint32()));
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+
+  create(base?: DeepPartial<SessionToken>): SessionToken {
+    return SessionToken.fromPartial(base ?? {});
+  },
+  fromPartial(object: DeepPartial<SessionToken>): SessionToken {
+    const message = createBaseSessionToken();
+    message.clusterId = (object.clusterId !== undefined && object.clusterId !== null) ? BigInt(object.clusterId) : 0n;
+    message.segments = object.segments?.map((e) => SessionToken_Segment.fromPartial(e)) || [];
+    return message;
+  },
+};
+
+function createBaseSessionToken_Segment(): SessionToken_Segment {
+  return { start: Buffer.alloc(0), minTimestamp: 0n };
+}
+
+export const SessionToken_Segment: MessageFns<SessionToken_Segment> = {
+  encode(message: SessionToken_Segment, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.start.length !== 0) {
+      writer.uint32(10).bytes(message.start);
+    }
+    if (message.minTimestamp !== 0n) {
+      if (BigInt.asUintN(64, message.minTimestamp) !== message.minTimestamp) {
+        throw new globalThis.Error("value provided for field message.minTimestamp of type fixed64 too large");
+      }
+      writer.uint32(17).fixed64(message.minTimestamp);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): SessionToken_Segment {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseSessionToken_Segment();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.start = Buffer.from(reader.bytes());
+            continue;
+          }
+          case 2: {
+            if (tag !== 17) {
+              break;
+            }
+
+            message.minTimestamp = reader.fixed64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+
+  create(base?: DeepPartial<SessionToken_Segment>): SessionToken_Segment {
+    return SessionToken_Segment.fromPartial(base ?? {});
+  },
+  fromPartial(object: DeepPartial<SessionToken_Segment>): SessionToken_Segment {
+    const message = createBaseSessionToken_Segment();
+    message.start = object.start ?? Buffer.alloc(0);
+    message.minTimestamp = (object.minTimestamp !== undefined && object.minTimestamp !== null)
+      ? BigInt(object.minTimestamp)
+      : 0n;
     return message;
   },
 };
@@ -2852,6 +3120,7 @@ function createBaseScanRequest(): ScanRequest {
     countOnly: false,
     strict: false,
     acceptsCompression: false,
+    session: undefined,
   };
 }
 
@@ -2892,6 +3161,9 @@ export const ScanRequest: MessageFns<ScanRequest> = {
     }
     if (message.acceptsCompression !== false) {
       writer.uint32(320).bool(message.acceptsCompression);
+    }
+    if (message.session !== undefined) {
+      SessionRead.encode(message.session, writer.uint32(922).fork()).join();
     }
     return writer;
   },
@@ -2989,6 +3261,14 @@ export const ScanRequest: MessageFns<ScanRequest> = {
             message.acceptsCompression = reader.bool();
             continue;
           }
+          case 115: {
+            if (tag !== 922) {
+              break;
+            }
+
+            message.session = SessionRead.decode(reader, reader.uint32());
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -3020,6 +3300,9 @@ export const ScanRequest: MessageFns<ScanRequest> = {
     message.countOnly = object.countOnly ?? false;
     message.strict = object.strict ?? false;
     message.acceptsCompression = object.acceptsCompression ?? false;
+    message.session = (object.session !== undefined && object.session !== null)
+      ? SessionRead.fromPartial(object.session)
+      : undefined;
     return message;
   },
 };
@@ -4025,6 +4308,7 @@ function createBaseError(): Error {
     isRateLimited: false,
     preconditionIndex: 0,
     addPosition: 0,
+    readTimestamp: 0n,
   };
 }
 
@@ -4056,6 +4340,12 @@ export const Error: MessageFns<Error> = {
     }
     if (message.addPosition !== 0) {
       writer.uint32(88).uint32(message.addPosition);
+    }
+    if (message.readTimestamp !== 0n) {
+      if (BigInt.asUintN(64, message.readTimestamp) !== message.readTimestamp) {
+        throw new globalThis.Error("value provided for field message.readTimestamp of type fixed64 too large");
+      }
+      writer.uint32(921).fixed64(message.readTimestamp);
     }
     return writer;
   },
@@ -4137,6 +4427,14 @@ export const Error: MessageFns<Error> = {
             message.addPosition = reader.uint32();
             continue;
           }
+          case 115: {
+            if (tag !== 921) {
+              break;
+            }
+
+            message.readTimestamp = reader.fixed64() as bigint;
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -4162,6 +4460,9 @@ export const Error: MessageFns<Error> = {
     message.isRateLimited = object.isRateLimited ?? false;
     message.preconditionIndex = object.preconditionIndex ?? 0;
     message.addPosition = object.addPosition ?? 0;
+    message.readTimestamp = (object.readTimestamp !== undefined && object.readTimestamp !== null)
+      ? BigInt(object.readTimestamp)
+      : 0n;
     return message;
   },
 };
@@ -4645,7 +4946,7 @@ export const Route: MessageFns<Route> = {
 };
 
 function createBaseNodeAddress(): NodeAddress {
-  return { nodeId: 0, address: "" };
+  return { nodeId: 0, address: "", zone: "" };
 }
 
 export const NodeAddress: MessageFns<NodeAddress> = {
@@ -4655,6 +4956,9 @@ export const NodeAddress: MessageFns<NodeAddress> = {
     }
     if (message.address !== "") {
       writer.uint32(18).string(message.address);
+    }
+    if (message.zone !== "") {
+      writer.uint32(922).string(message.zone);
     }
     return writer;
   },
@@ -4688,6 +4992,14 @@ export const NodeAddress: MessageFns<NodeAddress> = {
             message.address = reader.string();
             continue;
           }
+          case 115: {
+            if (tag !== 922) {
+              break;
+            }
+
+            message.zone = reader.string();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -4707,6 +5019,7 @@ export const NodeAddress: MessageFns<NodeAddress> = {
     const message = createBaseNodeAddress();
     message.nodeId = object.nodeId ?? 0;
     message.address = object.address ?? "";
+    message.zone = object.zone ?? "";
     return message;
   },
 };
