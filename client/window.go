@@ -30,7 +30,7 @@ type sendWindow struct {
 	reduction int
 	// reducedTag is the first tag sent after the last reduction. Refusals below it belong to the same overload.
 	reducedTag uint64
-	// credit is the ResponseBatch.credit that arrived at creditTime, or zero.
+	// credit limits the unanswered calls, unless it is zero. It was set at creditTime.
 	credit     int
 	creditTime time.Duration
 }
@@ -44,6 +44,15 @@ func (window *sendWindow) getEndTag() uint64 { return window.startTag + uint64(w
 
 func (window *sendWindow) setSize(size int) {
 	window.reduction = (initialWindowSize - size) * responsesPerIncrease
+}
+
+// recordCredit follows a batch of responseCount responses. Without a new credit, the last one doubles in each round trip, because
+// a whole window at once would renew the node's backlog.
+func (window *sendWindow) recordCredit(credit, responseCount int, now time.Duration) {
+	if credit == 0 && window.credit != 0 && window.credit < window.getSize() {
+		credit = window.credit + responseCount
+	}
+	window.credit, window.creditTime = credit, now
 }
 
 // recordResponse halves the window once per overload, and otherwise widens it. failure is nil for a success.
