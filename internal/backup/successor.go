@@ -99,6 +99,9 @@ func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans rec
 	lowestKept := keptThrough
 	for _, plan := range plans {
 		keptThrough = min(keptThrough, hlc.Timestamp(plan.SystemResolvedThrough))
+		if plan.Trimmed != nil {
+			keptThrough = min(keptThrough, hlc.Timestamp(plan.Trimmed.KeptThrough))
+		}
 		for _, shard := range plan.ListDataShards() {
 			keptThrough, lowestKept = min(keptThrough, hlc.Timestamp(shard.KeptThrough)), min(lowestKept, hlc.Timestamp(shard.GetLowestKeptTimestamp()))
 		}
@@ -111,7 +114,7 @@ func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans rec
 		_, err := ledger.AddChangeFiles(0)
 		return cmp.Or(err, ledger.VisitReceipts(uint64(lowestKept), func(next *backuppb.LedgerReceipt) {
 			// A log gap can be older than receipts that have expired.
-			if next.Receipt.CommitTimestamp > uint64(keptThrough) || plans.FindGivingUp(next.Receipt.ToPurge()) != nil {
+			if next.Receipt.CommitTimestamp > uint64(keptThrough) || plans.MayHaveGivenUp(next.Receipt.ToPurge()) {
 				recent = append(recent, next)
 			}
 		}))
@@ -127,7 +130,8 @@ func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans rec
 		for _, next := range added {
 			purge := next.Receipt.ToPurge()
 			state := task.getRecoveredState(purge)
-			if purge.CommitTimestamp > start { // The predecessor has continued without the members.
+			// The predecessor has continued without the members, or a trimmed plan never saw the receipt.
+			if purge.CommitTimestamp > start || state == 0 && plans.MayHaveGivenUp(purge) {
 				state = pb.PurgeState_PURGE_STATE_GIVEN_UP
 			}
 			if state != 0 {
@@ -160,6 +164,9 @@ func (service *Service) describeRecoveries(ledger *repository.Ledger, plans reco
 	builder, limits := watermark.NewBuilder(hlc.MaxTimestamp), watermark.NewBuilder(hlc.MaxTimestamp)
 	limits.AddAllKeys(hlc.Timestamp(knownThrough))
 	for _, plan := range plans {
+		if plan.Trimmed != nil { // The cluster had no repository at the trimming.
+			builder.AddAllKeys(0)
+		}
 		for _, shard := range plan.ListDataShards() {
 			builder.AddSpan(shard.Shard.GetKeySpan(), hlc.Timestamp(shard.ResolvedThrough))
 			for _, gap := range shard.LogGaps {

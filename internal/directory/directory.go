@@ -108,6 +108,7 @@ type Directory struct {
 	addressChecker AddressChecker
 
 	cacheFile   *cacheFile
+	stored      storedRecoveries
 	versionFile *versionFile
 	reporter    *reporter
 	feed        *feedReader

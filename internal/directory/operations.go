@@ -34,7 +34,7 @@ func (directory *Directory) Register(token, address, zone string, maxVersion uin
 		}
 		seed := directory.GetSeed()
 		// If a finalization preceded the registration, it has pinned this node.
-		seed.Recoveries, seed.RequiredVersion = directory.options.Recoveries, min(directory.versionFile.pinnedVersion, maxVersion)
+		seed.Recoveries, seed.RequiredVersion = directory.GetStoredRecoveries(), min(directory.versionFile.pinnedVersion, maxVersion)
 		done(&Registration{ClusterId: uint64(directory.options.ClusterID), NodeId: response.NodeId, Seed: seed}, nil)
 	})
 }

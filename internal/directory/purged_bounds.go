@@ -221,7 +221,7 @@ func (pass *boundPass) eraseFromNode(timestamp hlc.Timestamp) {
 	if progress.cleanupNumber == 0 && timestamp.Add(store.Erasure.GetMinSystemHistory()) <= pass.options.Clock.GetPhysicalTime() {
 		pass.targets.Log = max(pass.targets.Log, timestamp+1)
 		pass.targets.DirectoryThreshold = max(pass.targets.DirectoryThreshold, timestamp)
-		hasKey := store.Scheduler.GetLogWatermark() <= timestamp || store.HasReplacedShards()
+		hasKey := store.Scheduler.GetLogWatermark() <= timestamp || store.HasReplacedShards() || pass.awaitsPlanTrimming()
 		if local := store.FindReplica(identity.DirectoryShardID); local != nil && local.GetMachine().GetTree().GetErasedThrough() < timestamp {
 			if hasKey = true; timestamp <= local.GetState().GCThreshold {
 				pass.targets.Shards[identity.DirectoryShardID] = timestamp

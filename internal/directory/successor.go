@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/statefile"
 	"github.com/wilvane/tidemark/internal/recovery"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // A successor inherits the rows of the directory shard, which may be older or newer than its data shards. Its nodes drop
@@ -17,6 +18,31 @@ import (
 
 // GetRecoveries returns the plans that led to the cluster. It may run on any goroutine.
 func (directory *Directory) GetRecoveries() recovery.History { return directory.options.Recoveries }
+
+// storedRecoveries describes the plans in the node's files.
+type storedRecoveries struct {
+	// history is nil until a plan is trimmed. isFinal is set once no further one will be.
+	history recovery.History
+	isFinal bool
+}
+
+// GetStoredRecoveries is GetRecoveries with the plans that this process has trimmed. It belongs to the loop.
+func (directory *Directory) GetStoredRecoveries() recovery.History {
+	if directory.stored.history != nil {
+		return directory.stored.history
+	}
+	return directory.options.Recoveries
+}
+
+// SetStoredRecoveries follows a change of the plans in the node's files. Until isFinal, no purged shard bound counts as erased here.
+func (directory *Directory) SetStoredRecoveries(history recovery.History, isFinal bool) {
+	directory.stored = storedRecoveries{history, isFinal}
+}
+
+// awaitsPlanTrimming reports whether the node will still remove shard bounds from a plan.
+func (directory *Directory) awaitsPlanTrimming() bool {
+	return len(directory.options.Recoveries) > 0 && !directory.stored.isFinal && version.TrimmedPlans.IsEnabled(directory.GetClusterVersion())
+}
 
 // IsRecoveryUnfinished reports whether this node's records lack the FinishRecovery of the last recovery.
 func (directory *Directory) IsRecoveryUnfinished() bool {

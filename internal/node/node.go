@@ -49,6 +49,8 @@ type Config struct {
 	Identity Identity
 	// Recovery is the node's stored state. Its Owner may be zero if no recovery has founded the cluster.
 	Recovery recovery.NodeState
+	// StoreRecoveries durably replaces its History, in every file, by an equivalent one. It blocks. Without it, no plan is trimmed.
+	StoreRecoveries func(recovery.History) error
 	// Founding is set on a founder until one Start has succeeded, and Seed on every other start.
 	Founding      *directory.Founding
 	Seed          *directory.Seed
@@ -190,7 +192,8 @@ func Start(config Config) (*Node, error) {
 	})
 	node.Purges = purge.New(purge.Options{
 		NodeID: nodeID, History: config.History, ErasureDeadline: config.ErasureDeadline, RetentionPeriod: config.RetentionPeriod,
-		Loop: config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store,
+		StoreRecoveries: config.StoreRecoveries,
+		Loop:            config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store,
 		Coordinator: node.Coordinator, Directory: node.Directory, Routes: node.Routes, Random: config.Random, Logger: config.Logger,
 	})
 	node.Coordinator.SetShardLoader(load.New(load.Options{

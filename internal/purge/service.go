@@ -21,6 +21,7 @@ import (
 	"github.com/wilvane/tidemark/internal/purge/requestid"
 	"github.com/wilvane/tidemark/internal/purge/retention"
 	"github.com/wilvane/tidemark/internal/purge/seal"
+	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -34,6 +35,8 @@ type Options struct {
 	History, ErasureDeadline time.Duration
 	// RetentionPeriod is retention.EnforcerOptions.MinPeriod.
 	RetentionPeriod time.Duration
+	// StoreRecoveries is that of node.Config.
+	StoreRecoveries func(recovery.History) error
 
 	Loop        env.Loop
 	Executor    env.Executor
@@ -107,6 +110,7 @@ func New(options Options) *Service {
 	service.Receipts = receipt.NewService(receipt.Options{
 		ErasureDeadline: options.ErasureDeadline, Loop: options.Loop, Clock: options.Clock, Store: options.Store,
 		Coordinator: options.Coordinator, Directory: options.Directory, Holds: service.Holds, Logger: options.Logger,
+		Executor: options.Executor, StoreRecoveries: options.StoreRecoveries,
 		GetRetention:  func() time.Duration { return time.Duration(service.settings.ReceiptRetentionSeconds) * time.Second },
 		SyncRetention: func(done func(*pb.Error)) { options.Directory.SyncSetting(SettingName, done) },
 	})

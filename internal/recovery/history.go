@@ -37,20 +37,28 @@ func (history History) ListPredecessorIDs() (ids []uint64) {
 	return ids
 }
 
-// FindGivingUp returns a shard whose recovery may have given up its part of purge, or nil.
+// FindGivingUp returns a shard whose recovery may have given up its part of purge, which has a receipt, or nil.
 func (history History) FindGivingUp(purge *pb.Purge) *pb.ShardDescriptor {
-	_, idSuffix, _ := strings.Cut(purge.Id, "-")
 	for planIndex, plan := range history {
-		if purge.CommitTimestamp > plan.StartTimestamp {
-			continue
+		if shard := findGivingUp(plan, planIndex, purge); shard != nil {
+			return shard
 		}
-		index := slices.IndexFunc(plan.ListDataShards(), func(shard *recoverypb.ShardPlan) bool {
-			mayLackPurge := isOutsideLog(shard, idSuffix, purge.CommitTimestamp) && !slices.Contains(shard.KeptPurges, idSuffix) ||
-				slices.Contains(shard.UnresolvedPurges, idSuffix) || mayLineageLackPurge(getLineage(planIndex, shard), purge, idSuffix)
-			return mayLackPurge && purge.OverlapsSpan(shard.Shard.GetKeySpan())
-		})
-		if index >= 0 {
-			return plan.ListDataShards()[index].Shard
+	}
+	return nil
+}
+
+func findGivingUp(plan *Plan, planIndex int, purge *pb.Purge) *pb.ShardDescriptor {
+	if purge.CommitTimestamp > plan.StartTimestamp {
+		return nil
+	} else if plan.Trimmed != nil {
+		return findInTrimmedPlan(plan, purge)
+	}
+	_, idSuffix, _ := strings.Cut(purge.Id, "-")
+	for _, shard := range plan.ListDataShards() {
+		mayLackPurge := isOutsideLog(shard, idSuffix, purge.CommitTimestamp) && !slices.Contains(shard.KeptPurges, idSuffix) ||
+			slices.Contains(shard.UnresolvedPurges, idSuffix) || mayLineageLackPurge(getLineage(planIndex, shard), purge, idSuffix)
+		if mayLackPurge && purge.OverlapsSpan(shard.Shard.GetKeySpan()) {
+			return shard.Shard
 		}
 	}
 	return nil

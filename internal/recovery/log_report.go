@@ -80,7 +80,7 @@ func newPurgeTracker(state *shard.State) *purgeTracker {
 		prepared: map[string]bool{}, pending: map[string]bool{}, finished: map[string]bool{}, undoneIDs: state.UndonePurgeIDs,
 		freezeTimestamp: state.Merge.GetFreezeTimestamp(), isSpanKnown: state.Descriptor != nil, systemWrites: newSystemWriteTracker(state),
 		rejoinTimestamp: state.Rejoins.GetTimestamp(0), homeKeys: map[string][]byte{},
-		logGaps: state.ListKnownGaps().RemoveSpansThrough(hlc.MaxTimestamp), // A plan is never erased.
+		logGaps: state.ListKnownGaps().RemoveSpansThrough(hlc.MaxTimestamp), // A plan can outlast the purge of a bound.
 	}
 	for _, prepared := range state.Prepared {
 		tracker.observePrepare(prepared.Part)

@@ -134,7 +134,7 @@ func findUndeliveredPlan(reports []*Report) *Plan {
 	isChecked := map[uint64]bool{0: true}
 	for _, holder := range reports {
 		plan := holder.Plan
-		if isChecked[plan.GetSuccessorId()] {
+		if isChecked[plan.GetSuccessorId()] || plan.Trimmed != nil {
 			continue
 		}
 		isChecked[plan.SuccessorId] = true

@@ -14,7 +14,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/merge/mergepb"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/placement"
@@ -220,7 +219,7 @@ func TestPlanOfARecoveryKeepsNoDeletedBound(t *testing.T) {
 			require.True(t, path.Base(name) == "recovery" || !bytes.Contains(holder.disk.ReadFile(name), key), name)
 		}
 	}
-	assert.Zero(knownbug.ExpectFailure(t, "recovery-plan-keeps-bound"), scenario.countKey(key))
+	assert.Zero(t, scenario.countKey(key))
 }
 
 // Merges are refused, as during a long move, until the deletions are overdue, so each bound holds the watermarks beside it at another timestamp.

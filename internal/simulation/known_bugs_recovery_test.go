@@ -39,7 +39,7 @@ func TestAnswerToAJoinDoesNotGrowWithEachRecovery(t *testing.T) {
 	}
 	scenario.recoverAmong(scenario.machines)
 	firstBytes := measureAnswerAfterRecoveries(1)
-	assert.Less(knownbug.ExpectFailure(t, "recovery-plans-block-joins"), measureAnswerAfterRecoveries(5), firstBytes+boundBytes)
+	assert.Less(t, measureAnswerAfterRecoveries(5), firstBytes+boundBytes)
 }
 
 func copyDisks(machines []*machine) (disks []*memfs.FS) {

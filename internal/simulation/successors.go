@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup"
 	"github.com/wilvane/tidemark/internal/env/simenv"
@@ -38,6 +40,17 @@ func (machine *machine) readRecoveryState() (recovery.NodeState, error) {
 	joined := recovery.History(machine.seed.GetRecoveries())
 	owner := identity.Owner{ClusterID: joined.GetClusterID(identity.ClusterID(machine.cluster.founding.ClusterId)), NodeID: machine.id}
 	return recovery.ReadNodeState(machine.disk, dataDirectory, owner, joined)
+}
+
+// storeRecoveries does what the server does.
+func (machine *machine) storeRecoveries(history recovery.History) error {
+	if joinedCount := len(machine.seed.GetRecoveries()); joinedCount > 0 {
+		machine.seed = proto.CloneOf(machine.seed)
+		machine.seed.Recoveries = history[:joinedCount]
+	}
+	machine.cluster.counts["recovery: trimmed plans"]++
+	machine.recovery.History = history
+	return machine.recovery.Write(diskspace.WrapDataDirectory(machine.disk, dataDirectory), dataDirectory)
 }
 
 // isInCluster reports whether the machine's last process belongs to the latest successor.

@@ -524,8 +524,8 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A recovery's empty entry gave up committed entries without a new epoch](recovery-empty-entry.md) | fixed |
 | [A recovery counts a purge as kept although it has lost the decision](recovery-keeps-undecided-purge.md) | fixed |
 | [Nodes that `recover` excludes keep serving while they are partitioned](recovery-partitioned-history.md) | partly fixed |
-| [The plan of a recovery keeps the shard bounds of its time](recovery-plan-keeps-bound.md) | open |
-| [The plans of all recoveries outgrow the answer to a join](recovery-plans-block-joins.md) | partly fixed |
+| [The plan of a recovery keeps the shard bounds of its time](recovery-plan-keeps-bound.md) | partly fixed |
+| [The plans of all recoveries outgrow the answer to a join](recovery-plans-block-joins.md) | fixed |
 | [A successor applies an earlier, shorter `--keep`, and deletes the backups that the ledger's value protects](recovery-reverts-backup-keep.md) | fixed |
 | [A recovery that lost the end of a restore left it unfinished for good](recovery-strands-restore.md) | fixed |
 | [A recovery marked purges undone that nobody had undone](recovery-undoes-erased-purges.md) | fixed |

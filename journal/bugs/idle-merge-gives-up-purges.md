@@ -23,7 +23,7 @@ The nine purges since the neighbor's last entry were `given_up`, although their 
   and for all of a legal hold. The merge that removes a purged bound could not wait at all, because that erasure waits for it.
 - Dropping the gap if the directory has no receipt in it for the shard's keys. The directory may be on old disks too, and a lost purge would then count as kept.
 
-Left to try: store the state in the receipts' rows, so that a plan can be erased. Or let the merge list the receipts in the gap that miss its keys, as `resolved_purges`.
+Left to try: keep the gap's span in the plan, which [is now trimmed](../trimmed-plans.md#what-is-left). Or let the merge list the receipts in the gap that miss its keys, as `resolved_purges`.
 
 **Test:** `TestRecoveryKeepsAPurgeFromTheLogGapOfAMergedNeighbor` in `internal/simulation`, which is expected to fail. It also asserts that the plan lacks the bound.
 

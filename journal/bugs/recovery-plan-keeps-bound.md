@@ -1,9 +1,9 @@
 # The plan of a recovery keeps the shard bounds of its time
 
-State: open
+State: partly fixed
 
 - Group: Erasure and access
-- Trigger: A cluster is recovered, and the row from which a shard's bound was taken is deleted later
+- Trigger: A recovery leaves a shard lost, or its plan cannot be trimmed for a rarer reason, and the row from which a shard's bound was taken is deleted later
 - Effect: Each node's file `recovery` keeps that key prefix
 - Workaround: Export and import into a new cluster.
 
@@ -14,9 +14,10 @@ file but `recovery`, where each node had it twice.
 
 **Cause:** Each node keeps every plan for ever, with each shard's span. They say which earlier purges were given up or undone, and a node that joins receives them.
 
-**Fix:** None was built. Joining the plans of the two shards would turn erased purges on one side into `given_up`, or hide a purge that was given up on the other.
-Left to try: store those states in the receipts' rows, and then replace the plans on every node by ones without shards. Plans are immutable, and a node reads them before the directory.
+**Fix:** From cluster version 7 each node [trims a plan](../trimmed-plans.md) to the IDs of its given-up purges, and a bound's erasure waits for that.
 
-**Test:** `TestPlanOfARecoveryKeepsNoDeletedBound` in `internal/simulation`, which is expected to fail.
+**What is left:** The plans that cannot be trimmed. A lost shard may hold receipts that a later recovery publishes, and only the bounds say whether those were given up.
+
+**Test:** `TestPlanOfARecoveryKeepsNoDeletedBound` in `internal/simulation`. `TestPlanWithALostShardKeepsNoOtherBound` in `internal/recovery` is expected to fail.
 
 **Cost:** None.

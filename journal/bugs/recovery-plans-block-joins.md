@@ -1,11 +1,6 @@
 # The plans of all recoveries outgrow the answer to a join
 
-State: partly fixed
-
-- Group: Outages and crashes
-- Trigger: The plans of all recoveries exceed 2 GiB, or cannot be sent within 15 s
-- Effect: No node can join
-- Workaround: Restore a backup into a new cluster
+State: fixed
 
 **Found by:** a model tester of earlier leads.
 
@@ -16,9 +11,8 @@ extrapolation, 9,000 shards with short bounds needed about 17 recoveries.
 
 **Fix:** A joining node accepts an answer of up to gRPC's 2 GiB. It keeps the whole history in memory anyway, so the lower limit protected nothing.
 
-**Still open:** The history grows with each recovery, and must reach a new node within the 15 s of a join. Dropping the shards of old plans is unsafe, because `given_up` is
-computed from them; [the bounds in plans](recovery-plan-keeps-bound.md) need the same redesign.
+**Second fix:** From cluster version 7, [a plan is trimmed](../trimmed-plans.md) to its members and the IDs of its given-up purges. Only recoveries that follow each other while a shard stays lost still add all bounds.
 
-**Test:** `TestJoinAcceptsAHistoryAboveTheLimitOfOtherMessages` in `internal/server/formation`. `TestAnswerToAJoinDoesNotGrowWithEachRecovery` in `internal/simulation` is expected to fail.
+**Test:** `TestJoinAcceptsAHistoryAboveTheLimitOfOtherMessages` in `internal/server/formation`. `TestAnswerToAJoinDoesNotGrowWithEachRecovery` in `internal/simulation`.
 
 **Cost:** None.

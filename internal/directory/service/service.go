@@ -161,7 +161,10 @@ func (service *Service) initialize(records []*directorypb.Record) {
 	recoveries := service.options.Recoveries
 	isAdopted := isPlanAdopted(records, recoveries)
 	var discardedKeys []catalog.Key
-	if !isAdopted {
+	if !isAdopted && recoveries.GetLastPlan().Trimmed != nil {
+		service.restart(fmt.Errorf("the directory's rows precede the last recovery, whose plan node %d has trimmed", service.options.NodeID))
+		return
+	} else if !isAdopted {
 		records, discardedKeys = removeDiscardedShards(records, recoveries.GetLastPlan())
 	}
 	service.runInSteps(len(records), func(index int) { service.applyRecord(records[index]) }, func() {

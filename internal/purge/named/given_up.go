@@ -57,7 +57,7 @@ func (named *namedWrite) answerFromClaim(result *pb.WriteResponse, readAgain, re
 	purge := &pb.Purge{Id: purgeID, Spans: shardpb.MergeSpans(named.write.RangeDeletes), CommitTimestamp: result.CommitTimestamp}
 	purge.Keys = named.write.ListDeletedKeys()
 	switch {
-	case named.getRecoveries().FindGivingUp(purge) == nil:
+	case !named.getRecoveries().MayHaveGivenUp(purge):
 		result.AlreadyRun = true
 		named.respondWithCommit(result, id)
 	case !requestid.IsSame(id, named.expiredID):

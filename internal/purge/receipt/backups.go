@@ -22,6 +22,8 @@ type Backups interface {
 	CheckLedger(done func(*pb.Error))
 	// GetRestoreTimestamp returns when a restore had added its last rows, or zero.
 	GetRestoreTimestamp() hlc.Timestamp
+	// IsSuccessionPending reports whether the cluster has yet to take over the repository of a predecessor.
+	IsSuccessionPending() bool
 }
 
 // absentBackups applies until SetBackups.
@@ -33,6 +35,7 @@ func (absentBackups) SyncBackupState(done func(*pb.Error))           { done(nil)
 func (absentBackups) WaitForMarks(done func(*pb.Error))              { done(nil) }
 func (absentBackups) CheckLedger(done func(*pb.Error))               { done(nil) }
 func (absentBackups) GetRestoreTimestamp() hlc.Timestamp             { return 0 }
+func (absentBackups) IsSuccessionPending() bool                      { return false }
 
 // SetBackups is called before the loop runs.
 func (service *Service) SetBackups(backups Backups) { service.backups = backups }

@@ -108,18 +108,15 @@ func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 	addDelay := func(reason pb.ErasureDelayReason, nodeIDs []uint32, format string, arguments ...any) {
 		purge.Delays = append(purge.Delays, &pb.ErasureDelay{Reason: reason, NodeIds: nodeIDs, Message: fmt.Sprintf(format, arguments...)})
 	}
-	if purge.State == pb.PurgeState_PURGE_STATE_GIVEN_UP {
-		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_RECOVERY, nil,
-			"a recovery may have given the purge up, so its rows may be readable; repeat it")
+	if shard := progress.recoveries.FindGivingUp(purge); shard != nil || purge.State == pb.PurgeState_PURGE_STATE_GIVEN_UP {
+		subject := "a recovery"
+		if purge.State = pb.PurgeState_PURGE_STATE_GIVEN_UP; shard.GetId() != 0 {
+			subject += fmt.Sprintf(" of shard %d", shard.Id)
+		}
+		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_RECOVERY, nil, "%s may have given the purge up, so its rows may be readable; repeat it", subject)
 		return
 	}
 	purge.State = pb.PurgeState_PURGE_STATE_COMMITTED
-	if shard := progress.recoveries.FindGivingUp(purge); shard != nil {
-		purge.State = pb.PurgeState_PURGE_STATE_GIVEN_UP
-		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_RECOVERY, nil,
-			"a recovery of shard %d may have given the purge up, so its rows may be readable; repeat it", shard.Id)
-		return
-	}
 	if progress.recoveries.MayOmitUndo(purge) {
 		purge.State = pb.PurgeState_PURGE_STATE_UNDONE
 		return

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -38,6 +39,15 @@ type receiptScan struct {
 // visitReceipts calls visitPage with the complete receipts whose IDs are in purgeIDs. The first failure ends the scan.
 func (store rowStore) visitReceipts(purgeIDs keyspan.Span, visitPage func(_ []*storedReceipt, done func(*pb.Error)), done func(*pb.Error)) {
 	(&receiptScan{store: store, purgeIDs: purgeIDs, partitions: listPartitions(), visitPage: visitPage, done: done}).readNextPartition()
+}
+
+// visitReceiptsBetween is visitReceipts for those that committed in (after, through].
+func (store rowStore) visitReceiptsBetween(after, through hlc.Timestamp, visitPage func([]*storedReceipt, func(*pb.Error)), done func(*pb.Error)) {
+	if after >= through {
+		done(nil)
+	} else {
+		store.visitReceipts(keyspan.Span{Start: makeSpanAfter("", after).Start, End: makeSpanAfter("", through).Start}, visitPage, done)
+	}
 }
 
 func (scan *receiptScan) readNextPartition() {

@@ -36,7 +36,7 @@ func newRecoveryRepair(serve func(*pb.Request, func(*pb.Response)), recoveries r
 	return recoveryRepair{rowStore: rowStore{serve}, recoveries: recoveries, isComplete: !slices.ContainsFunc(recoveries, mayDivideWrites)}
 }
 
-func mayDivideWrites(plan *recovery.Plan) bool { return len(plan.ListSystemShards()) > 1 }
+func mayDivideWrites(plan *recovery.Plan) bool { return plan.HasSystemShards() }
 
 func (repair *recoveryRepair) waitUntilComplete(done func(*pb.Error)) {
 	if repair.isComplete {

@@ -56,6 +56,7 @@ func (service *Service) scheduleRetentionPeriod(hashRemoval *valueHashRemoval, n
 	options := &service.options
 	options.Loop.Schedule(max(time.Second, min(options.ErasureDeadline, options.Holds.GetRetention().ErasureDeadline)/marksPerDeadline), func() {
 		service.checkLegacyNames()
+		service.trimming.startPass()
 		if options.Directory.IsLeader() {
 			hashRemoval.startPass()
 			names.startPass()

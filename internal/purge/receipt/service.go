@@ -14,6 +14,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/purge/hold"
+	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/store"
 )
 
@@ -23,6 +24,7 @@ type Options struct {
 	ErasureDeadline time.Duration
 
 	Loop        env.Loop
+	Executor    env.Executor
 	Clock       *hlc.Clock
 	Store       *store.Store
 	Coordinator *coordinator.Coordinator
@@ -33,6 +35,8 @@ type Options struct {
 	GetRetention func() time.Duration
 	// SyncRetention succeeds once GetRetention reflects every change that had succeeded before the call.
 	SyncRetention func(done func(*pb.Error))
+	// StoreRecoveries is that of node.Config.
+	StoreRecoveries func(recovery.History) error
 }
 
 // Stats describes the receipts of the shards that a node leads.
@@ -59,6 +63,7 @@ type Service struct {
 	partialExpiry partialExpiry
 	confirmation  erasureConfirmation
 	leveling      levelingPass
+	trimming      planTrimming
 	backups       Backups
 	undone        undoneCache
 	stats         Stats
@@ -70,7 +75,7 @@ func NewService(options Options) *Service {
 	service.rowStore = rowStore{serve: service.ServeSystem}
 	service.repair = newRecoveryRepair(options.Coordinator.ServeSystem, options.Directory.GetRecoveries())
 	service.partialExpiry.service, service.confirmation.service, service.leveling.service = service, service, service
-	service.backups = absentBackups{}
+	service.trimming.service, service.backups = service, absentBackups{}
 	service.publisher = publisher{service: service, shards: map[identity.ShardID]*unpublished{}}
 	options.Store.Subscribe(store.Observer{OnLeaderState: service.publisher.observeState, OnLeadershipLost: service.publisher.forgetShard})
 	return service
@@ -80,6 +85,7 @@ func NewService(options Options) *Service {
 func (service *Service) Start() {
 	service.scheduleRetentionPeriod(&valueHashRemoval{service: service}, &nameRepair{service: service})
 	service.scheduleDirectorySplit()
+	service.trimming.startPass()
 }
 
 // ServeSystem serves a request for the rows of receipts. After a recovery, it first waits until those agree with each other.

@@ -6,7 +6,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -95,12 +94,7 @@ func (service *Service) storeStates(prefix string, receipts []*storedReceipt, ha
 
 // storeStatesBetween is storeStates for the receipts that committed in (after, through].
 func (service *Service) storeStatesBetween(prefix string, after, through hlc.Timestamp, hasState func(*pb.Purge) bool, done func(*pb.Error)) {
-	if after >= through {
-		done(nil)
-		return
-	}
-	purgeIDs := keyspan.Span{Start: makeSpanAfter("", after).Start, End: makeSpanAfter("", through).Start}
-	service.visitReceipts(purgeIDs, func(page []*storedReceipt, done func(*pb.Error)) { service.storeStates(prefix, page, hasState, done) }, done)
+	service.visitReceiptsBetween(after, through, func(page []*storedReceipt, done func(*pb.Error)) { service.storeStates(prefix, page, hasState, done) }, done)
 }
 
 // matchCovered returns coversPurge for marks.

@@ -65,6 +65,16 @@ func (plan *Plan) ListSystemShards() []*ShardPlan {
 	return plan.Shards[:sort.Search(len(plan.Shards), func(index int) bool { return !plan.Shards[index].Shard.GetShardID().IsSystem() })]
 }
 
+// HasSystemShards reports whether the cluster had system shards besides the directory.
+func (plan *Plan) HasSystemShards() bool {
+	return plan.Trimmed.GetHasSystemShards() || len(plan.ListSystemShards()) > 1
+}
+
+// isInherited reports whether the shard id is a predecessor's, which the plan still describes. plan may be nil.
+func (plan *Plan) isInherited(id identity.ShardID) bool {
+	return id.GetSerialNumber() < plan.GetNextShardId() && plan.Trimmed == nil
+}
+
 // ListDataShards returns the data shards in key order.
 func (plan *Plan) ListDataShards() []*ShardPlan { return plan.Shards[len(plan.ListSystemShards()):] }
 
@@ -98,7 +108,7 @@ func (plan *Plan) FindShard(descriptor *pb.ShardDescriptor) *ShardPlan {
 // IsDiscarded reports whether the shard with id and start is a predecessor's that the successor lacks. A kept log can still
 // split it off. plan may be nil.
 func (plan *Plan) IsDiscarded(id identity.ShardID, start []byte) bool {
-	return id.GetSerialNumber() < plan.GetNextShardId() && plan.FindShard(&pb.ShardDescriptor{Id: uint64(id), Start: start}) == nil
+	return plan.isInherited(id) && plan.FindShard(&pb.ShardDescriptor{Id: uint64(id), Start: start}) == nil
 }
 
 // GetFirstLeaderEntry returns the entry that each leader of descriptor's shard has in the successor, or nil. A replica with an
@@ -106,7 +116,7 @@ func (plan *Plan) IsDiscarded(id identity.ShardID, start []byte) bool {
 func (plan *Plan) GetFirstLeaderEntry(descriptor *pb.ShardDescriptor) *Position {
 	shard := plan.FindShard(descriptor)
 	switch {
-	case descriptor.GetShardID().GetSerialNumber() >= plan.GetNextShardId():
+	case !plan.isInherited(descriptor.GetShardID()):
 		return nil
 	case shard.GetLastEntry() == nil:
 		return &Position{Term: math.MaxUint64}

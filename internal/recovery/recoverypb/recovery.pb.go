@@ -816,7 +816,9 @@ type Plan struct {
 	// The report's backup_reference. It stands for the attachment until the successor's directory has answered.
 	BackupReference []byte `protobuf:"bytes,31,opt,name=backup_reference,json=backupReference,proto3" json:"backup_reference,omitempty"`
 	// The newest of the members' copies, if the directory's log may lack it.
-	Roles         *SettingCopy `protobuf:"bytes,32,opt,name=roles,proto3" json:"roles,omitempty"`
+	Roles *SettingCopy `protobuf:"bytes,32,opt,name=roles,proto3" json:"roles,omitempty"`
+	// If set, it has replaced the shards. Such a plan is never delivered.
+	Trimmed       *TrimmedPlan `protobuf:"bytes,135,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,6 +944,146 @@ func (x *Plan) GetRoles() *SettingCopy {
 	return nil
 }
 
+func (x *Plan) GetTrimmed() *TrimmedPlan {
+	if x != nil {
+		return x.Trimmed
+	}
+	return nil
+}
+
+// TrimmedPlan says, without a key, which purges a plan has given up.
+type TrimmedPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of their IDs: those whose receipts existed at the trimming.
+	GivenUp []*GivenUpPurge `protobuf:"bytes,1,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// The receipts through this timestamp may have expired before that.
+	ExpiredThrough uint64 `protobuf:"fixed64,2,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
+	// All shards have every purge through kept_through, except perhaps unresolved_purges.
+	KeptThrough      uint64   `protobuf:"fixed64,3,opt,name=kept_through,json=keptThrough,proto3" json:"kept_through,omitempty"`
+	UnresolvedPurges []string `protobuf:"bytes,4,rep,name=unresolved_purges,json=unresolvedPurges,proto3" json:"unresolved_purges,omitempty"`
+	// The plan had system shards besides the directory.
+	HasSystemShards bool `protobuf:"varint,5,opt,name=has_system_shards,json=hasSystemShards,proto3" json:"has_system_shards,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *TrimmedPlan) Reset() {
+	*x = TrimmedPlan{}
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrimmedPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrimmedPlan) ProtoMessage() {}
+
+func (x *TrimmedPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrimmedPlan.ProtoReflect.Descriptor instead.
+func (*TrimmedPlan) Descriptor() ([]byte, []int) {
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TrimmedPlan) GetGivenUp() []*GivenUpPurge {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
+}
+
+func (x *TrimmedPlan) GetExpiredThrough() uint64 {
+	if x != nil {
+		return x.ExpiredThrough
+	}
+	return 0
+}
+
+func (x *TrimmedPlan) GetKeptThrough() uint64 {
+	if x != nil {
+		return x.KeptThrough
+	}
+	return 0
+}
+
+func (x *TrimmedPlan) GetUnresolvedPurges() []string {
+	if x != nil {
+		return x.UnresolvedPurges
+	}
+	return nil
+}
+
+func (x *TrimmedPlan) GetHasSystemShards() bool {
+	if x != nil {
+		return x.HasSystemShards
+	}
+	return false
+}
+
+type GivenUpPurge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PurgeId       string                 `protobuf:"bytes,1,opt,name=purge_id,json=purgeId,proto3" json:"purge_id,omitempty"`
+	ShardId       uint64                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GivenUpPurge) Reset() {
+	*x = GivenUpPurge{}
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GivenUpPurge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GivenUpPurge) ProtoMessage() {}
+
+func (x *GivenUpPurge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GivenUpPurge.ProtoReflect.Descriptor instead.
+func (*GivenUpPurge) Descriptor() ([]byte, []int) {
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GivenUpPurge) GetPurgeId() string {
+	if x != nil {
+		return x.PurgeId
+	}
+	return ""
+}
+
+func (x *GivenUpPurge) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -954,7 +1096,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1108,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1121,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Member) GetNodeId() uint32 {
@@ -1041,7 +1183,7 @@ type ShardPlan struct {
 
 func (x *ShardPlan) Reset() {
 	*x = ShardPlan{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1195,7 @@ func (x *ShardPlan) String() string {
 func (*ShardPlan) ProtoMessage() {}
 
 func (x *ShardPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1208,7 @@ func (x *ShardPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPlan.ProtoReflect.Descriptor instead.
 func (*ShardPlan) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardPlan) GetShard() *tidemarkpb.ShardDescriptor {
@@ -1170,7 +1312,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1324,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1337,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeState) GetPlans() []*Plan {
@@ -1304,7 +1446,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x0ehighest_cutoff\x18\x15 \x01(\x06R\rhighestCutoff\x1a;\n" +
 	"\rHomeKeysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc4\x04\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x82\x05\n" +
 	"\x04Plan\x12%\n" +
 	"\x0epredecessor_id\x18\x01 \x01(\x06R\rpredecessorId\x12!\n" +
 	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\x126\n" +
@@ -1319,7 +1461,17 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\rsystem_cutoff\x18\x15 \x01(\x06R\fsystemCutoff\x12'\n" +
 	"\x0fdetaches_backup\x18\x1e \x01(\bR\x0edetachesBackup\x12)\n" +
 	"\x10backup_reference\x18\x1f \x01(\fR\x0fbackupReference\x127\n" +
-	"\x05roles\x18  \x01(\v2!.tidemark.recovery.v1.SettingCopyR\x05roles\"\x82\x01\n" +
+	"\x05roles\x18  \x01(\v2!.tidemark.recovery.v1.SettingCopyR\x05roles\x12<\n" +
+	"\atrimmed\x18\x87\x01 \x01(\v2!.tidemark.recovery.v1.TrimmedPlanR\atrimmed\"\xf1\x01\n" +
+	"\vTrimmedPlan\x12=\n" +
+	"\bgiven_up\x18\x01 \x03(\v2\".tidemark.recovery.v1.GivenUpPurgeR\agivenUp\x12'\n" +
+	"\x0fexpired_through\x18\x02 \x01(\x06R\x0eexpiredThrough\x12!\n" +
+	"\fkept_through\x18\x03 \x01(\x06R\vkeptThrough\x12+\n" +
+	"\x11unresolved_purges\x18\x04 \x03(\tR\x10unresolvedPurges\x12*\n" +
+	"\x11has_system_shards\x18\x05 \x01(\bR\x0fhasSystemShards\"D\n" +
+	"\fGivenUpPurge\x12\x19\n" +
+	"\bpurge_id\x18\x01 \x01(\tR\apurgeId\x12\x19\n" +
+	"\bshard_id\x18\x02 \x01(\x04R\ashardId\"\x82\x01\n" +
 	"\x06Member\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\ffreeze_token\x18\x02 \x01(\x06R\vfreezeToken\x12\x18\n" +
@@ -1361,7 +1513,7 @@ func file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_recovery_recoverypb_recovery_proto_rawDescData
 }
 
-var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: tidemark.recovery.v1.Request
 	(*Run)(nil),                        // 1: tidemark.recovery.v1.Run
@@ -1372,50 +1524,54 @@ var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*Change)(nil),                     // 6: tidemark.recovery.v1.Change
 	(*Contents)(nil),                   // 7: tidemark.recovery.v1.Contents
 	(*Plan)(nil),                       // 8: tidemark.recovery.v1.Plan
-	(*Member)(nil),                     // 9: tidemark.recovery.v1.Member
-	(*ShardPlan)(nil),                  // 10: tidemark.recovery.v1.ShardPlan
-	(*NodeState)(nil),                  // 11: tidemark.recovery.v1.NodeState
-	nil,                                // 12: tidemark.recovery.v1.Contents.HomeKeysEntry
-	(*tidemarkpb.NodeAddress)(nil),     // 13: tidemark.v1.NodeAddress
-	(*tidemarkpb.ShardDescriptor)(nil), // 14: tidemark.v1.ShardDescriptor
-	(*shardpb.Command)(nil),            // 15: tidemark.shard.v1.Command
-	(*shardpb.LogGap)(nil),             // 16: tidemark.shard.v1.LogGap
-	(*shardpb.Split)(nil),              // 17: tidemark.shard.v1.Split
+	(*TrimmedPlan)(nil),                // 9: tidemark.recovery.v1.TrimmedPlan
+	(*GivenUpPurge)(nil),               // 10: tidemark.recovery.v1.GivenUpPurge
+	(*Member)(nil),                     // 11: tidemark.recovery.v1.Member
+	(*ShardPlan)(nil),                  // 12: tidemark.recovery.v1.ShardPlan
+	(*NodeState)(nil),                  // 13: tidemark.recovery.v1.NodeState
+	nil,                                // 14: tidemark.recovery.v1.Contents.HomeKeysEntry
+	(*tidemarkpb.NodeAddress)(nil),     // 15: tidemark.v1.NodeAddress
+	(*tidemarkpb.ShardDescriptor)(nil), // 16: tidemark.v1.ShardDescriptor
+	(*shardpb.Command)(nil),            // 17: tidemark.shard.v1.Command
+	(*shardpb.LogGap)(nil),             // 18: tidemark.shard.v1.LogGap
+	(*shardpb.Split)(nil),              // 19: tidemark.shard.v1.Split
 }
 var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	8,  // 0: tidemark.recovery.v1.Request.plan:type_name -> tidemark.recovery.v1.Plan
 	1,  // 1: tidemark.recovery.v1.Request.run:type_name -> tidemark.recovery.v1.Run
 	8,  // 2: tidemark.recovery.v1.Report.plan:type_name -> tidemark.recovery.v1.Plan
-	13, // 3: tidemark.recovery.v1.Report.peers:type_name -> tidemark.v1.NodeAddress
+	15, // 3: tidemark.recovery.v1.Report.peers:type_name -> tidemark.v1.NodeAddress
 	5,  // 4: tidemark.recovery.v1.Report.logs:type_name -> tidemark.recovery.v1.Log
-	14, // 5: tidemark.recovery.v1.Report.routes:type_name -> tidemark.v1.ShardDescriptor
+	16, // 5: tidemark.recovery.v1.Report.routes:type_name -> tidemark.v1.ShardDescriptor
 	1,  // 6: tidemark.recovery.v1.Report.runs:type_name -> tidemark.recovery.v1.Run
 	4,  // 7: tidemark.recovery.v1.Report.roles:type_name -> tidemark.recovery.v1.SettingCopy
-	14, // 8: tidemark.recovery.v1.Log.shard:type_name -> tidemark.v1.ShardDescriptor
+	16, // 8: tidemark.recovery.v1.Log.shard:type_name -> tidemark.v1.ShardDescriptor
 	2,  // 9: tidemark.recovery.v1.Log.term_starts:type_name -> tidemark.recovery.v1.Position
 	6,  // 10: tidemark.recovery.v1.Log.changes:type_name -> tidemark.recovery.v1.Change
 	7,  // 11: tidemark.recovery.v1.Log.contents:type_name -> tidemark.recovery.v1.Contents
-	15, // 12: tidemark.recovery.v1.Change.command:type_name -> tidemark.shard.v1.Command
+	17, // 12: tidemark.recovery.v1.Change.command:type_name -> tidemark.shard.v1.Command
 	7,  // 13: tidemark.recovery.v1.Change.contents:type_name -> tidemark.recovery.v1.Contents
-	16, // 14: tidemark.recovery.v1.Contents.log_gaps:type_name -> tidemark.shard.v1.LogGap
-	12, // 15: tidemark.recovery.v1.Contents.home_keys:type_name -> tidemark.recovery.v1.Contents.HomeKeysEntry
-	9,  // 16: tidemark.recovery.v1.Plan.members:type_name -> tidemark.recovery.v1.Member
-	10, // 17: tidemark.recovery.v1.Plan.shards:type_name -> tidemark.recovery.v1.ShardPlan
+	18, // 14: tidemark.recovery.v1.Contents.log_gaps:type_name -> tidemark.shard.v1.LogGap
+	14, // 15: tidemark.recovery.v1.Contents.home_keys:type_name -> tidemark.recovery.v1.Contents.HomeKeysEntry
+	11, // 16: tidemark.recovery.v1.Plan.members:type_name -> tidemark.recovery.v1.Member
+	12, // 17: tidemark.recovery.v1.Plan.shards:type_name -> tidemark.recovery.v1.ShardPlan
 	4,  // 18: tidemark.recovery.v1.Plan.roles:type_name -> tidemark.recovery.v1.SettingCopy
-	14, // 19: tidemark.recovery.v1.ShardPlan.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 20: tidemark.recovery.v1.ShardPlan.usable_entry:type_name -> tidemark.recovery.v1.Position
-	2,  // 21: tidemark.recovery.v1.ShardPlan.last_entry:type_name -> tidemark.recovery.v1.Position
-	17, // 22: tidemark.recovery.v1.ShardPlan.split:type_name -> tidemark.shard.v1.Split
-	16, // 23: tidemark.recovery.v1.ShardPlan.log_gaps:type_name -> tidemark.shard.v1.LogGap
-	8,  // 24: tidemark.recovery.v1.NodeState.plans:type_name -> tidemark.recovery.v1.Plan
-	1,  // 25: tidemark.recovery.v1.NodeState.runs:type_name -> tidemark.recovery.v1.Run
-	0,  // 26: tidemark.recovery.v1.Recovery.Step:input_type -> tidemark.recovery.v1.Request
-	3,  // 27: tidemark.recovery.v1.Recovery.Step:output_type -> tidemark.recovery.v1.Report
-	27, // [27:28] is the sub-list for method output_type
-	26, // [26:27] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	9,  // 19: tidemark.recovery.v1.Plan.trimmed:type_name -> tidemark.recovery.v1.TrimmedPlan
+	10, // 20: tidemark.recovery.v1.TrimmedPlan.given_up:type_name -> tidemark.recovery.v1.GivenUpPurge
+	16, // 21: tidemark.recovery.v1.ShardPlan.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 22: tidemark.recovery.v1.ShardPlan.usable_entry:type_name -> tidemark.recovery.v1.Position
+	2,  // 23: tidemark.recovery.v1.ShardPlan.last_entry:type_name -> tidemark.recovery.v1.Position
+	19, // 24: tidemark.recovery.v1.ShardPlan.split:type_name -> tidemark.shard.v1.Split
+	18, // 25: tidemark.recovery.v1.ShardPlan.log_gaps:type_name -> tidemark.shard.v1.LogGap
+	8,  // 26: tidemark.recovery.v1.NodeState.plans:type_name -> tidemark.recovery.v1.Plan
+	1,  // 27: tidemark.recovery.v1.NodeState.runs:type_name -> tidemark.recovery.v1.Run
+	0,  // 28: tidemark.recovery.v1.Recovery.Step:input_type -> tidemark.recovery.v1.Request
+	3,  // 29: tidemark.recovery.v1.Recovery.Step:output_type -> tidemark.recovery.v1.Report
+	29, // [29:30] is the sub-list for method output_type
+	28, // [28:29] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_recovery_recoverypb_recovery_proto_init() }
@@ -1429,7 +1585,7 @@ func file_internal_recovery_recoverypb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_recovery_recoverypb_recovery_proto_rawDesc), len(file_internal_recovery_recoverypb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -80,6 +80,30 @@ func (server *Server) SetRecoveryReady(state recovery.NodeState, frozenReport *r
 	server.recovery.state, server.recovery.frozenReport, server.recovery.isReady = state, frozenReport, true
 }
 
+// StoreRecoveries implements node.Config.StoreRecoveries. The identity file comes first, because the next process would not rewrite it.
+func (server *Server) StoreRecoveries(history recovery.History) error {
+	service, stored, dataDirectory := &server.recovery, *server.identity.Load(), server.options.DataDirectory
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	if !service.isReady {
+		return errors.New("the node is starting or restarting")
+	}
+	var seed directory.Seed
+	err := seed.UnmarshalVT(stored.Seed)
+	if err == nil && len(seed.Recoveries) > 0 {
+		seed.Recoveries = history[:len(seed.Recoveries)]
+		if stored.Seed, err = seed.MarshalVT(); err == nil {
+			err = stored.write(dataDirectory)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("rewrite %s: %w", IdentityFileName, err)
+	}
+	server.identity.Store(&stored)
+	service.state.History = history
+	return service.state.Write(diskspace.WrapDataDirectory(osfs.New(), dataDirectory), dataDirectory)
+}
+
 func (service *recoveryService) Step(ctx context.Context, request *recovery.Request) (*recovery.Report, error) {
 	server := service.server
 	// A frozen node has no roles, so a caller that depends on one could not continue.
