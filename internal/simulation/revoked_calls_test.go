@@ -120,6 +120,10 @@ func listRevokedCalls() []revokedCall {
 			call.gateway.Directory.MergeShard(call.cluster.listDataShards()[1], directory.NewRolesCheck(call.fence.RolesSequence),
 				discardResult[*pb.MergeShardResponse](call.done))
 		}},
+		{"SetLeaderZones", admin, func(call admittedCall) {
+			request := &pb.SetLeaderZonesRequest{Fence: call.fence}
+			call.gateway.Directory.LeaderZones.SetZones(revokedUser, request, discardResult[*pb.LeaderZones](call.done))
+		}},
 		{"FinishRecovery", admin, func(call admittedCall) {
 			call.gateway.Directory.FinishRecovery(directory.NewRolesCheck(call.fence.RolesSequence), call.done)
 		}},
