@@ -37,6 +37,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [`erased` waits for purged shard bounds](purged-bounds.md)
 - [Seals](seals.md)
 - [Retention policies](retention.md)
+- [A post in one shard](one-shard-posts.md)
 - [Ages in elapsed time](clock-history.md)
 - [Timestamp keys, several preconditions and counters](extended-writes.md)
 - [Adds to one counter share a round](counter-groups.md)
