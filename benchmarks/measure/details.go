@@ -67,9 +67,10 @@ func formatNodeWork(intervals []nodeInterval) string {
 			busiest = interval
 		}
 	}
-	return fmt.Sprintf("  %d nodes in %.0f s: %.0f flushes of %.0f MiB, %.0f compactions of %.0f MiB, %.0f leader transfers; "+
+	return fmt.Sprintf("  %d nodes of %.3g GB in %.0f s: %.0f flushes of %.0f MiB, %.0f compactions of %.0f MiB, %.0f leader transfers; "+
 		"the busiest has %.2f cores, a loop %.0f%% busy and %.0f%% of the writes",
-		len(intervals), total.Seconds, total.Increases["store_engine_checkpoint_count"], total.Increases["store_engine_flushed_bytes"]/(1<<20),
+		len(intervals), total.TableBytes/1e9/float64(len(intervals)), total.Seconds,
+		total.Increases["store_engine_checkpoint_count"], total.Increases["store_engine_flushed_bytes"]/(1<<20),
 		total.Increases["store_engine_compaction_count"], total.Increases["store_engine_compacted_bytes"]/(1<<20),
 		total.Increases["store_replicas_leader_transfers"], busiest.getRate(cpuMetric), 100*busiest.getRate(loopMetric),
 		100*busiest.getRequests("write").count/total.getRequests("write").count)
@@ -97,6 +98,7 @@ func formatDetails(intervals []nodeInterval, rowsPerSecond float64) string {
 		{"cycles", "loop_cycle_count"}, {"paced", "loop_paced_cycle_count"}, {"busy", loopMetric},
 		{"syncs", "store_log_sync_count"}, {"syncing", "store_log_sync_time_seconds"},
 		{"peer_sends", "transport_write_call_count"}, {"entries", "store_replicas_proposed_entries"}, {"hedges", "store_replicas_hedges"},
+		{"block_misses", "store_engine_cache_miss_count"}, {"disk_bytes_read", diskReadCounter},
 	})
 	printRatios("bytes per row", rowsPerSecond, [][2]string{
 		{"log", "store_log_written_bytes"}, {"flush", "store_engine_flushed_bytes"}, {"compaction", "store_engine_compacted_bytes"},

@@ -65,14 +65,15 @@ func (run *run) measureOnMachines(ctx context.Context, barrier *barrier, tempora
 	return load, err
 }
 
-// The machines wait for each other after the nodes have started, after the cluster's creation and after the preload.
-const preparationStepCount = 3
+// The machines wait for each other after the nodes have started, after the cluster's creation, after the preload and after the clones.
+const preparationStepCount = 4
 
 func (run *run) generateOnMachine(ctx context.Context, barrier *barrier, temporaryDirectory string) (*loadResult, error) {
 	for _, runStep := range [preparationStepCount]func() error{
 		func() error { return nil },
 		func() error { return run.createCluster(ctx) },
 		func() error { return run.prepareCluster(ctx, temporaryDirectory) },
+		func() error { return nil },
 	} {
 		if err := runStep(); err != nil {
 			return nil, err
@@ -118,7 +119,12 @@ func (run *run) serveOnMachine(ctx context.Context, barrier *barrier, temporaryD
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, stop()) }()
-	for range preparationStepCount {
+	for step := range preparationStepCount {
+		if step == preparationStepCount-1 {
+			if err := run.waitForClones(ctx); err != nil {
+				return nil, err
+			}
+		}
 		if err := barrier.waitForMachines(); err != nil {
 			return nil, err
 		}

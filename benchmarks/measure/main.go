@@ -40,6 +40,7 @@ type options struct {
 	postgresWorkerCount               uint8
 	clusterDirectory                  string
 	tableRatio                        int64
+	mergeRates                        []float64
 	fillFlags                         []string
 	extraServerFlags                  []string
 	extraWorkloadFlags                []string
@@ -100,6 +101,9 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.Int64Var(&parsed.nodeMemoryMiB, "node-memory-mib", parsed.nodeMemoryMiB, "each node's --memory; 0 divides half of the machine's")
 	flags.Int64Var(&parsed.tableRatio, "table-ratio", 5, "for aged: the least ratio of a node's tables to its memory and page cache")
 	flags.StringArrayVar(&parsed.fillFlags, "fill-flag", nil, "for aged: a further flag of the 'workload run' that fills the tables; repeatable")
+	flags.IntVar(&parsed.tenantsPerNode, "tenants-per-node", parsed.tenantsPerNode, "for cloned: 320 give each node 200 GB of tables")
+	flags.Float64SliceVar(&parsed.mergeRates, "merge-rates", []float64{4.5},
+		"for cloned: the MB/s that the compactions of each of --servers write; a negative one gives that server no clones")
 	flags.Uint8Var(&parsed.postgresWorkerCount, "postgres-workers", 0, "PostgreSQL's concurrent statements of each type (default: 4)")
 	flags.BoolVar(&parsed.hasBackup, "backup", false, "back the cluster up continuously, to a temporary directory")
 	flags.BoolVar(&parsed.usesTLS, "tls", false, "use mutual TLS between all processes")
@@ -115,6 +119,9 @@ func parseOptions(arguments []string) (*options, error) {
 	}
 	if parsed.extraWorkloadFlags = flags.Args(); slices.Equal(parsed.shapeNames, []string{"all"}) {
 		parsed.shapeNames = listNames(shapes)
+	}
+	if parsed.tenantsPerNode != 0 {
+		parsed.workloadFlags += fmt.Sprint(" --tenants=", parsed.tenantsPerNode*parsed.nodeCount)
 	}
 	if err := parsed.validateOptions(); err != nil || len(parsed.machines) == 0 {
 		return parsed, err
@@ -170,6 +177,8 @@ func (options *options) validateOptions() error {
 		return fmt.Errorf("--generator-count is %d, expected 1 without --endpoints", options.generatorCount)
 	case options.usesTLS && options.endpoints != "":
 		return errors.New("--tls creates certificates for a new cluster; with --endpoints, set TIDEMARK_CERTS_DIR instead")
+	case options.tenantsPerNode != 0 && (options.tenantsPerNode < 0 || options.preload <= 0 || options.endpoints != ""):
+		return fmt.Errorf("--tenants-per-node is %d, expected a positive count, a positive --preload and no --endpoints", options.tenantsPerNode)
 	case options.isAged && options.nodeMemoryMiB < 1:
 		return fmt.Errorf("--node-memory-mib is %d, expected a positive size for the point aged", options.nodeMemoryMiB)
 	}
@@ -208,6 +217,9 @@ func runRounds(ctx context.Context, options *options) error {
 		for _, shapeName := range options.shapeNames {
 			for index, executable := range executables {
 				run := &run{options: options, serverIndex: index, executable: executable, shapeName: shapeName, round: round}
+				if err := run.setCloneVariables(); err != nil {
+					return err
+				}
 				load, err := measureRun(run)
 				if load != nil {
 					results = append(results, result{shapeName, index, load.mergeReports()})

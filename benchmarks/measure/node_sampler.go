@@ -29,6 +29,8 @@ type nodeInterval struct {
 	Address   string             `json:"address"`
 	Seconds   float64            `json:"seconds"`
 	Increases map[string]float64 `json:"increases"`
+	// TableBytes is that of the last sample.
+	TableBytes float64 `json:"table_bytes"`
 }
 
 // getRate returns the increase of a metric per second.
@@ -41,6 +43,7 @@ func sumIntervals(intervals []nodeInterval) nodeInterval {
 	total := nodeInterval{Increases: map[string]float64{}}
 	for _, interval := range intervals {
 		total.Seconds += interval.Seconds / float64(len(intervals))
+		total.TableBytes += interval.TableBytes
 		for name, increase := range interval.Increases {
 			total.Increases[name] += increase
 		}
@@ -126,7 +129,7 @@ func (sampler *nodeSampler) listIntervals() (intervals []nodeInterval) {
 }
 
 func subtractSamples(address string, first, last nodeSample) nodeInterval {
-	interval := nodeInterval{address, last.time.Sub(first.time).Seconds(), map[string]float64{}}
+	interval := nodeInterval{address, last.time.Sub(first.time).Seconds(), map[string]float64{}, last.values["store_engine_table_bytes"]}
 	for name, value := range last.values {
 		// JSON has no infinity, and a gauge may not be a number.
 		if increase := value - first.values[name]; increase > 0 && !math.IsInf(increase, 0) {

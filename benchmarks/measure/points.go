@@ -18,6 +18,8 @@ type point struct {
 	serverFlags, workloadFlags string
 	// isAged fills the tables far beyond the nodes' memory, and limits their use of the kernel's page cache.
 	isAged bool
+	// tenantsPerNode, unless it is zero, gives the tenants cloned tables, and replaces their number in workloadFlags.
+	tenantsPerNode int
 	// hasOneLeader transfers every leadership to one node.
 	hasOneLeader bool
 }
@@ -37,6 +39,7 @@ var points = map[string]point{
 	"fleet-burst": newFleetPoint(9, fleetRatePerNode, 512, "--burst-factor=5 --burst-duration=10s --burst-period=30s"),
 	"aged":        newAgePoint(true),
 	"young":       newAgePoint(false),
+	"cloned":      newClonedPoint(),
 	"light":       newShortPoint(200, 2000, ""),
 	"saturated":   newSaturatedPoint(2, false),
 	"one-leader":  newSaturatedPoint(1, true),
@@ -72,8 +75,16 @@ func newAgePoint(isAged bool) point {
 	return point{
 		nodeCount: 5, shardsPerNode: 2, clientCount: 200, ratePerNode: 3917, nodeMemoryMiB: 1536, isAged: isAged,
 		preload: 20 * time.Second, warmUp: 30 * time.Second, duration: time.Minute,
-		workloadFlags: "--tenants=2500 --older-page-share=0.25 --retention=2160h",
+		workloadFlags: "--tenants=2500 --older-page-share=0.25 --retention=2160h --expiry-share=0.999",
 	}
+}
+
+// newClonedPoint has a node's share of the fleet's rate and size. Its preload fills the write buffers, so that they flush.
+func newClonedPoint() point {
+	cloned := newAgePoint(false)
+	cloned.shardsPerNode, cloned.tenantsPerNode, cloned.nodeMemoryMiB, cloned.preload = 8, 320, 8192, 35*time.Second
+	cloned.serverFlags = "--split-size=1TiB"
+	return cloned
 }
 
 func newShortPoint(clientCount, ratePerNode int, workloadFlags string) point {

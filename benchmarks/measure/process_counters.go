@@ -12,6 +12,9 @@ const (
 	busyCounter, stealCounter, machineCounter   = "machine_busy", "machine_steal", "machine_total"
 )
 
+// diskReadCounter is in bytes.
+const diskReadCounter = "proc_read_bytes"
+
 // addProcessCounters adds the times of a process and of this machine to values.
 func addProcessCounters(values map[string]float64, processID int) error {
 	const ticksPerSecond = 100
@@ -27,6 +30,9 @@ func addProcessCounters(values map[string]float64, processID int) error {
 	machine, machineError := files.Stat()
 	threads, threadError := files.AllThreads(processID)
 	values[userCounter], values[kernelCounter] = float64(times.UTime)/ticksPerSecond, float64(times.STime)/ticksPerSecond
+	if transfers, err := process.IO(); err == nil { // A kernel may lack these counters.
+		values[diskReadCounter] = float64(transfers.ReadBytes)
+	}
 	cpu := machine.CPUTotal
 	values[busyCounter], values[stealCounter] = cpu.User+cpu.Nice+cpu.System+cpu.IRQ+cpu.SoftIRQ, cpu.Steal
 	values[machineCounter] = values[busyCounter] + cpu.Steal + cpu.Idle + cpu.Iowait

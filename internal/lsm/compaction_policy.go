@@ -61,7 +61,7 @@ type PlanOptions struct {
 func (tree *Tree) PlanCompaction(options PlanOptions) *Compaction {
 	splitCount := tree.splitCount.Load()
 	view := tree.peekView()
-	if view == nil || len(view.tables) == 0 || tree.isCompacting.Load() {
+	if view == nil || len(view.tables) == 0 || tree.isCompacting.Load() || view.hasClones() {
 		return nil
 	}
 	compaction := view.selectCompaction(options)

@@ -190,6 +190,9 @@ func Open(options Options) (*Engine, []Recovered, error) {
 		})
 	}
 	engine.pinKeptFiles()
+	if err := engine.startCloning(); err != nil {
+		return nil, nil, errors.Join(err, engine.Close())
+	}
 	if options.DefersRemoval {
 		return engine, recovered, nil
 	}

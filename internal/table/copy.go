@@ -10,7 +10,7 @@ type WholeBlock struct{ cursor *Cursor }
 // within its span. It refuses a small block, so that merging joins those.
 func (cursor *Cursor) GetWholeBlock() (_ WholeBlock, isFound bool) {
 	leaf := &cursor.leaf
-	return WholeBlock{cursor}, leaf.low == 1 && leaf.high == leaf.getCount() && len(leaf.data) >= blockBytes/2
+	return WholeBlock{cursor}, leaf.low == 1 && leaf.high == leaf.getCount() && len(leaf.data) >= blockBytes/2 && !cursor.table.Number.IsClone()
 }
 
 // GetTable returns the table that holds the block.

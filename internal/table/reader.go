@@ -67,6 +67,7 @@ func (reader *blockReader) fillBlock(destination *block, table *Table, handle bl
 	if err != nil {
 		return makeCorruptionError(table.Number, "block at offset %d: %v", handle.offset, err)
 	}
+	table.translateBlock(destination, isIndex)
 	return nil
 }
 

@@ -1,6 +1,11 @@
 package workload
 
-import "github.com/spf13/pflag"
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/pflag"
+)
 
 // AddPopulationFlags adds the flags that determine how traffic is spread over the keys.
 func (config *Config) AddPopulationFlags(flags *pflag.FlagSet) {
@@ -35,9 +40,17 @@ func (config *Config) AddTrafficFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&config.KeyPaddingBytes, "key-padding", 0, "end each key with a pseudorandom string of this many bytes")
 	flags.BoolVar(&config.HasRandomKeys, "random-keys", false, "put each message at a random position in its channel")
 	flags.BoolVar(&config.HasIncompressibleValues, "incompressible", false, "write values that do not compress")
+	flags.Func("text-file", "write random excerpts of this `file` as values", func(path string) (err error) {
+		if config.Text, err = os.ReadFile(path); err == nil && len(config.Text) == 0 {
+			return fmt.Errorf("%s is empty, expected some text", path)
+		}
+		return err
+	})
 
 	flags.IntVar(&config.RowsPerRangeDelete, "rows-per-range-delete", config.RowsPerRangeDelete,
 		"the rows between range deletes; 0 sends none")
+	flags.Float64Var(&config.ExpiryShare, "expiry-share", config.ExpiryShare,
+		"the share of range deletes that expire old rows; the others trim or purge busy channels and tenants")
 	flags.Float64Var(&config.SmallRangeDeleteShare, "small-range-delete-share", 0,
 		"the share of range deletes that remove up to 20 recent messages")
 }

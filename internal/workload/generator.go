@@ -30,8 +30,8 @@ const (
 
 	editsPerMessage   = 0.07
 	deletesPerMessage = 0.04
-	// The cumulative shares of the kinds of range delete. The rest offboard a tenant.
-	expiryShare, trimShare, channelPurgeShare = 0.60, 0.85, 0.99
+	// The cumulative shares of the range deletes other than expiry. The rest offboard a tenant.
+	trimShare, channelPurgeShare = 0.625, 0.975
 )
 
 // operationMix is the relative frequency of each operation.
@@ -204,6 +204,7 @@ func (generator *generator) completePost(target *channel) {
 func (generator *generator) generateRangeDelete(target *channel) {
 	request := &generator.request
 	choice, isTie := generator.random.Float64(), generator.random.Float64() < generator.config.TieShare
+	expiryShare := generator.config.ExpiryShare
 	isSmall := generator.drawChance(generator.config.SmallRangeDeleteShare)
 	if isTie && (isSmall || choice >= expiryShare) {
 		request.write.Cutoff = client.Timestamp(target.lastCommit.Load())
@@ -220,14 +221,14 @@ func (generator *generator) generateRangeDelete(target *channel) {
 		generator.nextExpiry += generator.stride
 		request.write.WrittenBefore = time.Now().Add(-generator.config.Retention)
 		span = newTupleSpan(request.tenant.key)
-	case choice < trimShare:
+	case choice < expiryShare+(1-expiryShare)*trimShare:
 		lastSequence := generator.drawRecentSequence(target)
 		if request.write.Cutoff != 0 {
 			lastSequence = target.lastSequence.Load()
 		}
 		span.Start = appendKindKey(nil, target, kindMessage)
 		span.End = appendPositionKey(nil, target, kindMessage, generator.config.getMessagePosition(lastSequence)+1)
-	case choice < channelPurgeShare:
+	case choice < expiryShare+(1-expiryShare)*channelPurgeShare:
 		span = newTupleSpan(appendChannelKey(nil, target))
 	default:
 		span = newTupleSpan(request.tenant.key)

@@ -117,13 +117,17 @@ func drawMessageSize(random *rand.Rand, meanBytes int) int {
 	return max(writeIDBytes, int(min(size+0.5, maxValueBytes)))
 }
 
-// appendValue appends size bytes: writeID, then random chunks. Unless HasIncompressibleValues is set,
-// each occurs twice, so that the value compresses about 2:1.
+// appendValue appends size bytes: writeID, then excerpts of Text, or else random chunks. Unless HasIncompressibleValues is set,
+// each chunk occurs twice, so that the value compresses about 2:1.
 func (shape *Shape) appendValue(value []byte, random *rand.Rand, writeID uint64, size int) []byte {
 	const maxChunkBytes = 512
 	source := getRandomBytes()
 	end := len(value) + size
 	value = binary.BigEndian.AppendUint64(value, writeID)
+	for len(value) < end && len(shape.Text) > 0 {
+		excerpt := shape.Text[random.IntN(len(shape.Text)):]
+		value = append(value, excerpt[:min(len(excerpt), end-len(value))]...)
+	}
 	for len(value) < end {
 		chunkBytes := min((end-len(value)+1)/2, maxChunkBytes)
 		chunk := source[random.IntN(len(source)-maxChunkBytes):][:chunkBytes]

@@ -27,6 +27,10 @@ type Shape struct {
 	// HasRandomKeys orders a channel's messages by a hash of their sequence numbers.
 	HasRandomKeys           bool
 	HasIncompressibleValues bool
+	// Text, unless it is empty, is the source of values, which are random excerpts of it.
+	Text []byte
+	// ExpiryShare is the share of range deletes that expire a tenant's old rows. The others select their target by its traffic.
+	ExpiryShare float64
 	// SmallRangeDeleteShare is the share of range deletes that remove a few of a channel's recent messages.
 	SmallRangeDeleteShare float64
 	// BurstFactor multiplies the rate during the last BurstDuration of each BurstPeriod.
@@ -35,7 +39,7 @@ type Shape struct {
 }
 
 func newMessagingShape() Shape {
-	return Shape{Skew: 1, PageRowCount: 50, BurstFactor: 1, BurstDuration: time.Second, BurstPeriod: 10 * time.Second}
+	return Shape{Skew: 1, PageRowCount: 50, ExpiryShare: 0.6, BurstFactor: 1, BurstDuration: time.Second, BurstPeriod: 10 * time.Second}
 }
 
 func (shape *Shape) validateShape() error {
@@ -56,6 +60,7 @@ func (shape *Shape) validateShape() error {
 		checkRange("older page share", shape.OlderPageShare, 0, 1),
 		checkRange("session count", shape.SessionCount, 0, maxSessionCount),
 		checkRange("key padding", shape.KeyPaddingBytes, 0, maxKeyPaddingBytes),
+		checkRange("expiry share", shape.ExpiryShare, 0, 1),
 		checkRange("small range delete share", shape.SmallRangeDeleteShare, 0, 1),
 		checkRange("burst factor", shape.BurstFactor, 1, maxBurstFactor))
 }
