@@ -16,10 +16,10 @@ import (
 // setCloneVariables configures the next servers, which need the build tag clones. See internal/lsm/clones.go.
 func (run *run) setCloneVariables() error {
 	if run.getMergeRate() < 0 {
-		return os.Unsetenv("TIDEMARK_CLONED_TENANTS")
+		return os.Unsetenv("CLONED_TENANTS")
 	}
-	return errors.Join(os.Setenv("TIDEMARK_CLONED_TENANTS", fmt.Sprint(run.tenantsPerNode*run.nodeCount)),
-		os.Setenv("TIDEMARK_CLONE_MERGE_RATE", fmt.Sprint(run.getMergeRate())))
+	return errors.Join(os.Setenv("CLONED_TENANTS", fmt.Sprint(run.tenantsPerNode*run.nodeCount)),
+		os.Setenv("CLONE_MERGE_RATE", fmt.Sprint(run.getMergeRate())))
 }
 
 // getMergeRate returns the server's value of --merge-rates. It is negative for a server without clones.

@@ -26,9 +26,9 @@ import (
 // the indexes, caches and cold reads of a full disk. It is for measurements only. See journal/cloned-nodes.md.
 const (
 	// tenantCountVariable names the number of tenants that get clones. Without it, the engine is the usual one.
-	tenantCountVariable = "TIDEMARK_CLONED_TENANTS"
+	tenantCountVariable = "CLONED_TENANTS"
 	// mergeRateVariable names the MB/s at which one merge of clones after another stands in for all compactions.
-	mergeRateVariable = "TIDEMARK_CLONE_MERGE_RATE"
+	mergeRateVariable = "CLONE_MERGE_RATE"
 	// cloneInterval is the period at which trees get their clones, and the template leaves the page cache.
 	cloneInterval = 50 * time.Millisecond
 )
@@ -146,6 +146,12 @@ func (cloner *cloner) attachClones(tree *Tree) error {
 	if err != nil || len(clones) == 0 {
 		return err
 	}
+	for !tree.shadowSearch.isPending.CompareAndSwap(false, true) {
+		time.Sleep(cloneInterval)
+	}
+	defer tree.shadowSearch.isPending.Store(false)
+	tree.shadowSearch.recoverSearched(clones)
+	tree.shadowSearch.sampledKeys = nil
 	attachment := &Compaction{tree: tree, splitCount: tree.splitCount.Load()}
 	return attachment.commitTables(func(current *version, _ *manifestpb.Checkpoint) []liveTable {
 		for run := range listRuns(current.tables) {
@@ -172,7 +178,8 @@ func (cloner *cloner) openRuns(current *version, groupIndexes []int) (clones []l
 				return nil, err
 			}
 			if current.span.Overlaps(file.Span) {
-				clones = append(clones, liveTable{file: file, span: file.Span, runID: runID, gcThreshold: current.gcThreshold})
+				shadows := decodeShadows(file.SpaceSamples, &manifestpb.SampleShadows{}) // A node that has run for a while has searched them.
+				clones = append(clones, liveTable{file: file, span: file.Span, runID: runID, gcThreshold: current.gcThreshold, shadows: shadows})
 			}
 		}
 	}

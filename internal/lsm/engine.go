@@ -270,7 +270,9 @@ func (engine *Engine) recoverTree(record *manifestpb.Checkpoint) (*Tree, error) 
 	tombstones = slices.DeleteFunc(tombstones, func(candidate tombstone.Tombstone) bool {
 		return candidate.Commit <= hlc.Timestamp(record.TombstonesDroppedThrough)
 	})
-	return engine.addTree(engine.makeVersion(record, tables, buildIndex(tombstones))), nil
+	tree := engine.addTree(engine.makeVersion(record, tables, buildIndex(tombstones)))
+	tree.shadowSearch.recoverSearched(tables)
+	return tree, nil
 }
 
 func buildIndex(tombstones []tombstone.Tombstone) *tombstone.Index {

@@ -108,7 +108,7 @@ func (view *View) visitVersions(keys [][]byte, since hlc.Timestamp, visit versio
 		}
 	}
 	var stored table.Cursor
-	for _, live := range view.tables {
+	for _, live := range view.skipTablesThrough(since) {
 		source := live.file.Table
 		if source.MaxTimestamp <= since || !live.span.Overlaps(hull) {
 			continue

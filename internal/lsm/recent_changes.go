@@ -57,7 +57,7 @@ type RecentChanges struct {
 
 // ListRecentChanges returns nil if a table has a version above after, or if a write buffer has more than about maxCount.
 func (view *View) ListRecentChanges(after hlc.Timestamp, maxCount int) *RecentChanges {
-	if slices.ContainsFunc(view.tables, func(live liveTable) bool { return live.file.MaxTimestamp > after }) {
+	if len(view.skipTablesThrough(after)) > 0 {
 		return nil
 	}
 	recent := &RecentChanges{view: view}

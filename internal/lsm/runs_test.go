@@ -69,7 +69,7 @@ func TestEarlierClusterVersionGetsNoFieldOfBoundedTables(t *testing.T) {
 	model.changeFewRows()
 	model.finishErasure()
 	for _, reference := range model.peekView().record.Tables {
-		require.False(t, reference.ContinuesRun || reference.Start != nil)
+		require.False(t, reference.ContinuesRun || reference.Start != nil || reference.Shadows != nil)
 	}
 	model.engine.EnableBoundedTables()
 	require.Nil(t, model.PlanCompaction(PlanOptions{}))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/table"
 )
@@ -21,52 +20,6 @@ const (
 	maxShadowingVersionCount = 256
 )
 
-// sampleShadows holds, for each space sample of a table, the lowest known timestamp of a newer version of its key, or hlc.MaxTimestamp.
-type sampleShadows struct{ timestamps []atomic.Uint64 }
-
-func newSampleShadows(samples []table.SpaceSample) *sampleShadows {
-	shadows := &sampleShadows{make([]atomic.Uint64, len(samples))}
-	for index, sample := range samples {
-		shadows.timestamps[index].Store(uint64(sample.ShadowedFrom))
-	}
-	return shadows
-}
-
-func (live liveTable) getShadowedFrom(sampleIndex int) hlc.Timestamp {
-	return hlc.Timestamp(live.shadows.timestamps[sampleIndex].Load())
-}
-
-// observeVersion takes the timestamp of any version of the sample's key.
-func (live liveTable) observeVersion(sampleIndex int, timestamp hlc.Timestamp) {
-	sample := &live.file.SpaceSamples[sampleIndex]
-	if !sample.IsDelete && sample.Timestamp < timestamp && timestamp < live.getShadowedFrom(sampleIndex) {
-		live.shadows.timestamps[sampleIndex].Store(uint64(timestamp))
-	}
-}
-
-// estimateShadowedBytes returns the bytes beyond garbageBytes that a merge of live with all other tables would drop.
-func (current *version) estimateShadowedBytes(live liveTable) int64 {
-	var weight int64
-	for _, index := range live.visibleSamples {
-		sample := &live.file.SpaceSamples[index]
-		if live.getShadowedFrom(int(index)) <= current.gcThreshold || sample.IsDelete && sample.Timestamp <= current.deleteThreshold {
-			weight += int64(sample.Weight)
-		}
-	}
-	return live.file.StoredBytes * weight / live.file.SpaceWeight
-}
-
-// estimateShadowedPutBytes is estimateShadowedBytes without the point deletes, which stay while an older table does.
-func (current *version) estimateShadowedPutBytes(live liveTable) int64 {
-	var weight int64
-	for _, index := range live.visibleSamples {
-		if sample := &live.file.SpaceSamples[index]; !sample.IsDelete && live.getShadowedFrom(int(index)) <= current.gcThreshold {
-			weight += int64(sample.Weight)
-		}
-	}
-	return live.file.StoredBytes * weight / live.file.SpaceWeight
-}
-
 // shadowSearch finds the samples of a tree's tables that point deletes and overwrites shadow. Whoever sets isPending owns the other fields.
 type shadowSearch struct {
 	isPending atomic.Bool
@@ -76,6 +29,41 @@ type shadowSearch struct {
 	plannedCount, searchedCount int
 	// plannedDeleteCount is the part of plannedCount that is point deletes.
 	plannedDeleteCount uint64
+	// sampledKeys has the samples of the searched tables, or is nil.
+	sampledKeys keyBitmap
+}
+
+// recoverSearched takes the tables of a recovered checkpoint, before the first plan.
+func (search *shadowSearch) recoverSearched(tables []liveTable) {
+	search.searched = map[*sampleShadows]bool{}
+	for _, live := range tables {
+		if live.shadows.isSearched.Load() {
+			search.searched[live.shadows] = true
+		}
+	}
+}
+
+// keyBitmap is a Bloom filter with one hash function.
+type keyBitmap []uint64
+
+func makeSampleBitmap(tables []liveTable) keyBitmap {
+	sampleCount := 0
+	for _, live := range tables {
+		sampleCount += len(live.file.SpaceSamples)
+	}
+	bitmap := make(keyBitmap, sampleCount+1) // One key in 64 is a false positive.
+	for _, live := range tables {
+		for _, sample := range live.file.SpaceSamples {
+			word, mask := bitmap.locateKey(sample.Key)
+			*word |= mask
+		}
+	}
+	return bitmap
+}
+
+func (bitmap keyBitmap) locateKey(key []byte) (word *uint64, mask uint64) {
+	hash := xxhash.Sum64(key)
+	return &bitmap[hash/64%uint64(len(bitmap))], 1 << (hash % 64)
 }
 
 // PlanShadowSearch returns a background task that finds which of the tree's space is taken by overwritten or point-deleted
@@ -107,6 +95,9 @@ func (tree *Tree) PlanShadowSearch() func() {
 func (search *shadowSearch) isNew(live liveTable) bool { return !search.searched[live.shadows] }
 
 func (search *shadowSearch) searchTables(view *View) {
+	if len(search.searched) == len(view.tables) && !slices.ContainsFunc(view.tables, search.isNew) {
+		return
+	}
 	searched := map[*sampleShadows]bool{}
 	for _, newer := range view.tables {
 		searched[newer.shadows] = true
@@ -120,8 +111,11 @@ func (search *shadowSearch) searchTables(view *View) {
 			view.engine.options.Logger.Debug("cannot look up samples in a table", "table", newer.file.number, "error", err)
 		}
 	}
+	for _, live := range view.tables {
+		live.shadows.isSearched.Store(true)
+	}
 	if !maps.Equal(searched, search.searched) {
-		search.searched, search.searchedCount = searched, 0
+		search.searched, search.searchedCount, search.sampledKeys = searched, 0, nil
 	}
 }
 
@@ -141,7 +135,7 @@ func lookUpSamples(tables []liveTable, newer liveTable) error {
 			}
 		}
 	}
-	slices.SortStableFunc(samples, func(left, right sampleReference) int { return bytes.Compare(left.key, right.key) })
+	slices.SortFunc(samples, func(left, right sampleReference) int { return bytes.Compare(left.key, right.key) })
 	filters := table.FilterReader{Table: newer.file.Table}
 	var cursor table.Cursor
 	for _, sample := range samples {
@@ -167,19 +161,16 @@ func (search *shadowSearch) searchBuffer(view *View) {
 	if search.searchedCount > len(references) {
 		search.searchedCount = 0
 	}
-	isSampled := map[uint64]bool{}
-	for _, live := range view.tables {
-		for _, sample := range live.file.SpaceSamples {
-			isSampled[xxhash.Sum64(sample.Key)] = true
-		}
+	if search.sampledKeys == nil {
+		search.sampledKeys = makeSampleBitmap(view.tables)
 	}
 	compareKey := func(sample table.SpaceSample, key []byte) int { return bytes.Compare(sample.Key, key) }
 	for _, reference := range references[search.searchedCount:] {
 		key, _, timestamp := table.GetRecordVersion(chunks.getRecord(reference))
-		if !isSampled[xxhash.Sum64(key)] {
+		if word, mask := search.sampledKeys.locateKey(key); *word&mask == 0 {
 			continue
 		}
-		for _, live := range view.tables {
+		for _, live := range listOverlapping(view.tables, keyspan.FromKey(key)) {
 			samples := live.file.SpaceSamples
 			index, _ := slices.BinarySearchFunc(samples, key, compareKey)
 			for ; index < len(samples) && bytes.Equal(samples[index].Key, key); index++ {

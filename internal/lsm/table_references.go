@@ -10,7 +10,7 @@ import (
 )
 
 // encodeReferences returns the manifest's form of tables.
-func encodeReferences(tables []liveTable) (references []*manifestpb.Table) {
+func (engine *Engine) encodeReferences(tables []liveTable) (references []*manifestpb.Table) {
 	for index, live := range tables {
 		reference := &manifestpb.Table{
 			Number: uint64(live.file.Number), Id: uint64(live.file.ID), GcThreshold: uint64(live.gcThreshold), Length: uint64(live.file.Length),
@@ -18,6 +18,9 @@ func encodeReferences(tables []liveTable) (references []*manifestpb.Table) {
 		}
 		if start := live.start; live.isPartlyMerged() {
 			reference.Start = &manifestpb.RecordPosition{BlockOffset: start.BlockOffset, BlockLength: start.BlockLength, RecordIndex: start.RecordIndex}
+		}
+		if engine.boundsTables.Load() {
+			reference.Shadows = live.encodeShadows()
 		}
 		references = append(references, reference)
 	}
@@ -40,6 +43,7 @@ func (engine *Engine) openTables(record *manifestpb.Checkpoint) (tables []liveTa
 		err := engine.openReferencedTable(live.file, reference)
 		if err == nil {
 			engine.files.raiseWatermark(live.file, hlc.Timestamp(record.ErasedThrough))
+			live.shadows = decodeShadows(live.file.SpaceSamples, reference.Shadows)
 			err = live.recoverSpan(reference.Start)
 		}
 		openError = cmp.Or(openError, err)

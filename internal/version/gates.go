@@ -77,6 +77,7 @@ const (
 // The fields of a message that only gated fields refer to need no entry.
 var GatedFields = map[string]Gate{
 	"tidemark.manifest.Table.continues_run": BoundedTables,
+	"tidemark.manifest.Table.shadows":       BoundedTables,
 	"tidemark.manifest.Table.start":         BoundedTables,
 
 	"tidemark.v1.CommitPlan.counter_group":  CounterGroups,

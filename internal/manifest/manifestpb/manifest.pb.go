@@ -420,7 +420,9 @@ type Table struct {
 	// The table is in the sorted run of the previous one, and has only higher keys.
 	ContinuesRun bool `protobuf:"varint,5,opt,name=continues_run,json=continuesRun,proto3" json:"continues_run,omitempty"`
 	// If set, a merge has moved the keys below this record's to other tables, and readers must ignore them.
-	Start         *RecordPosition `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
+	Start *RecordPosition `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
+	// Present if the table's space samples have been looked up in the other such tables. Only estimates depend on it.
+	Shadows       *SampleShadows `protobuf:"bytes,7,opt,name=shadows,proto3" json:"shadows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +499,66 @@ func (x *Table) GetStart() *RecordPosition {
 	return nil
 }
 
+func (x *Table) GetShadows() *SampleShadows {
+	if x != nil {
+		return x.Shadows
+	}
+	return nil
+}
+
+// SampleShadows has the space samples whose keys have a newer version outside their table, and its lowest known timestamp.
+type SampleShadows struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SampleIndexes []uint32               `protobuf:"varint,1,rep,packed,name=sample_indexes,json=sampleIndexes,proto3" json:"sample_indexes,omitempty"`
+	Timestamps    []uint64               `protobuf:"fixed64,2,rep,packed,name=timestamps,proto3" json:"timestamps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SampleShadows) Reset() {
+	*x = SampleShadows{}
+	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SampleShadows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SampleShadows) ProtoMessage() {}
+
+func (x *SampleShadows) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SampleShadows.ProtoReflect.Descriptor instead.
+func (*SampleShadows) Descriptor() ([]byte, []int) {
+	return file_internal_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SampleShadows) GetSampleIndexes() []uint32 {
+	if x != nil {
+		return x.SampleIndexes
+	}
+	return nil
+}
+
+func (x *SampleShadows) GetTimestamps() []uint64 {
+	if x != nil {
+		return x.Timestamps
+	}
+	return nil
+}
+
 // RecordPosition names a record of a table without its key, which the manifest would have to erase.
 type RecordPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -509,7 +571,7 @@ type RecordPosition struct {
 
 func (x *RecordPosition) Reset() {
 	*x = RecordPosition{}
-	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[5]
+	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +583,7 @@ func (x *RecordPosition) String() string {
 func (*RecordPosition) ProtoMessage() {}
 
 func (x *RecordPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[5]
+	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +596,7 @@ func (x *RecordPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPosition.ProtoReflect.Descriptor instead.
 func (*RecordPosition) Descriptor() ([]byte, []int) {
-	return file_internal_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{5}
+	return file_internal_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordPosition) GetBlockOffset() uint64 {
@@ -571,7 +633,7 @@ type TombstoneBatch struct {
 
 func (x *TombstoneBatch) Reset() {
 	*x = TombstoneBatch{}
-	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[6]
+	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +645,7 @@ func (x *TombstoneBatch) String() string {
 func (*TombstoneBatch) ProtoMessage() {}
 
 func (x *TombstoneBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[6]
+	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +658,7 @@ func (x *TombstoneBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneBatch.ProtoReflect.Descriptor instead.
 func (*TombstoneBatch) Descriptor() ([]byte, []int) {
-	return file_internal_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{6}
+	return file_internal_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TombstoneBatch) GetEncoded() []byte {
@@ -663,14 +725,20 @@ const file_internal_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\x11_delete_threshold\"=\n" +
 	"\x0fMetadataSegment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xc8\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x84\x02\n" +
 	"\x05Table\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12!\n" +
 	"\fgc_threshold\x18\x02 \x01(\x06R\vgcThreshold\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12#\n" +
 	"\rcontinues_run\x18\x05 \x01(\bR\fcontinuesRun\x127\n" +
-	"\x05start\x18\x06 \x01(\v2!.tidemark.manifest.RecordPositionR\x05start\"y\n" +
+	"\x05start\x18\x06 \x01(\v2!.tidemark.manifest.RecordPositionR\x05start\x12:\n" +
+	"\ashadows\x18\a \x01(\v2 .tidemark.manifest.SampleShadowsR\ashadows\"V\n" +
+	"\rSampleShadows\x12%\n" +
+	"\x0esample_indexes\x18\x01 \x03(\rR\rsampleIndexes\x12\x1e\n" +
+	"\n" +
+	"timestamps\x18\x02 \x03(\x06R\n" +
+	"timestamps\"y\n" +
 	"\x0eRecordPosition\x12!\n" +
 	"\fblock_offset\x18\x01 \x01(\x04R\vblockOffset\x12!\n" +
 	"\fblock_length\x18\x02 \x01(\x04R\vblockLength\x12!\n" +
@@ -703,7 +771,7 @@ func file_internal_manifest_manifestpb_manifest_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_manifest_manifestpb_manifest_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_manifest_manifestpb_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_manifest_manifestpb_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_manifest_manifestpb_manifest_proto_goTypes = []any{
 	(ChangeKind)(0),         // 0: tidemark.manifest.ChangeKind
 	(*Edit)(nil),            // 1: tidemark.manifest.Edit
@@ -711,22 +779,24 @@ var file_internal_manifest_manifestpb_manifest_proto_goTypes = []any{
 	(*Checkpoint)(nil),      // 3: tidemark.manifest.Checkpoint
 	(*MetadataSegment)(nil), // 4: tidemark.manifest.MetadataSegment
 	(*Table)(nil),           // 5: tidemark.manifest.Table
-	(*RecordPosition)(nil),  // 6: tidemark.manifest.RecordPosition
-	(*TombstoneBatch)(nil),  // 7: tidemark.manifest.TombstoneBatch
+	(*SampleShadows)(nil),   // 6: tidemark.manifest.SampleShadows
+	(*RecordPosition)(nil),  // 7: tidemark.manifest.RecordPosition
+	(*TombstoneBatch)(nil),  // 8: tidemark.manifest.TombstoneBatch
 }
 var file_internal_manifest_manifestpb_manifest_proto_depIdxs = []int32{
 	2, // 0: tidemark.manifest.Edit.changes:type_name -> tidemark.manifest.Change
 	0, // 1: tidemark.manifest.Change.kind:type_name -> tidemark.manifest.ChangeKind
 	3, // 2: tidemark.manifest.Change.checkpoint:type_name -> tidemark.manifest.Checkpoint
 	5, // 3: tidemark.manifest.Checkpoint.tables:type_name -> tidemark.manifest.Table
-	7, // 4: tidemark.manifest.Checkpoint.tombstone_batches:type_name -> tidemark.manifest.TombstoneBatch
+	8, // 4: tidemark.manifest.Checkpoint.tombstone_batches:type_name -> tidemark.manifest.TombstoneBatch
 	4, // 5: tidemark.manifest.Checkpoint.metadata_segments:type_name -> tidemark.manifest.MetadataSegment
-	6, // 6: tidemark.manifest.Table.start:type_name -> tidemark.manifest.RecordPosition
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 6: tidemark.manifest.Table.start:type_name -> tidemark.manifest.RecordPosition
+	6, // 7: tidemark.manifest.Table.shadows:type_name -> tidemark.manifest.SampleShadows
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_manifest_manifestpb_manifest_proto_init() }
@@ -741,7 +811,7 @@ func file_internal_manifest_manifestpb_manifest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_manifest_manifestpb_manifest_proto_rawDesc), len(file_internal_manifest_manifestpb_manifest_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
