@@ -221,6 +221,7 @@ func (engine *Engine) listFiles() error {
 	}
 	engine.files.files, engine.files.untrimmed = map[table.Number]*tableFile{}, map[table.Number]bool{}
 	engine.files.absent = map[table.Number]hlc.Timestamp{}
+	engine.files.released = map[table.Number]bool{}
 	for _, name := range names {
 		if number, isTable := table.ParseFileName(name); isTable {
 			engine.files.indexWatermark(engine.files.addRecoveredFile(number, 0))
@@ -238,7 +239,7 @@ func (set *fileSet) addRecoveredFile(number table.Number, erasedThrough hlc.Time
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	if set.files[number] == nil {
-		set.files[number] = &tableFile{number: number, erasedThrough: erasedThrough}
+		set.files[number], set.released[number] = &tableFile{number: number, erasedThrough: erasedThrough}, true
 		set.lastNumber = max(set.lastNumber, number)
 		set.absent[number] = erasedThrough
 	}

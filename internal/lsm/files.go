@@ -50,6 +50,8 @@ type fileSet struct {
 	absent map[table.Number]hlc.Timestamp
 	// untrimmed holds the files that may have data of another revision than the one in files.
 	untrimmed map[table.Number]bool
+	// released includes the number of each unused file, so that the search for obsolete ones need not visit all.
+	released map[table.Number]bool
 	// isFrozen is set once the manifest's durable contents are unknown.
 	isFrozen bool
 	spares   spareSet
@@ -90,12 +92,17 @@ func (set *fileSet) releaseFiles(files ...*tableFile) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	for _, file := range files {
-		if file == nil {
-			continue
+		if file != nil {
+			set.releaseFileLocked(file)
 		}
-		if file.referenceCount--; file.referenceCount < 0 {
-			panic(fmt.Sprintf("table %d has a negative reference count", file.number))
-		}
+	}
+}
+
+func (set *fileSet) releaseFileLocked(file *tableFile) {
+	if file.referenceCount--; file.referenceCount < 0 {
+		panic(fmt.Sprintf("table %d has a negative reference count", file.number))
+	} else if file.referenceCount == 0 {
+		set.released[file.number] = true
 	}
 }
 
@@ -121,11 +128,15 @@ func (set *fileSet) listObsoleteFiles(checkpoints *manifest.Manifest) []*tableFi
 		return nil
 	}
 	var obsolete []*tableFile
-	for number, file := range set.files {
-		if file.isUnused() && !checkpoints.IsReferenced(number) {
-			obsolete = append(obsolete, file)
+	unused := map[table.Number]bool{} // A map keeps its size, and a start releases every file.
+	for number := range set.released {
+		if file := set.files[number]; file != nil && file.isUnused() {
+			if unused[number] = true; !checkpoints.IsReferenced(number) {
+				obsolete = append(obsolete, file)
+			}
 		}
 	}
+	set.released = unused
 	slices.SortFunc(obsolete, func(left, right *tableFile) int { return cmp.Compare(left.number, right.number) })
 	return obsolete
 }

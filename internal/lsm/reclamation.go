@@ -2,9 +2,7 @@ package lsm
 
 import (
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/table"
-	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 // minFreedFraction is the part of a tree from which a higher GC threshold is worth a log entry and a checkpoint.
@@ -28,32 +26,43 @@ func (tree *Tree) FreesSpace(current, next hlc.Timestamp, minBytes int64) bool {
 	var totalBytes, freedBytes float64
 	// The samples of tables show which rows are shadowed. Those of buffers do not, but the number of point deletes suggests it.
 	var shadowedBytes float64
-	addSample := func(sample table.Sample, shadowedFrom hlc.Timestamp, byteCount float64) {
-		if !view.span.ContainsKey(sample.Key) {
-			return
-		}
+	// addSample reports whether a sample within the span is garbage at current, and at next.
+	addSample := func(sample *table.Sample, shadowedFrom hlc.Timestamp, byteCount float64) (wasGarbage, isGarbage bool) {
 		totalBytes += byteCount
 		if !after.IsHidden(sample.Key, sample.Origin, sample.Timestamp) {
 			if current < shadowedFrom && shadowedFrom <= next {
 				shadowedBytes += byteCount
 			}
-		} else if !before.IsHidden(sample.Key, sample.Origin, sample.Timestamp) {
+			return shadowedFrom <= current, shadowedFrom <= next
+		}
+		wasHidden := before.IsHidden(sample.Key, sample.Origin, sample.Timestamp)
+		if !wasHidden {
 			freedBytes += byteCount
 		}
+		return wasHidden || shadowedFrom <= current, true
 	}
 	deletes := deleteRatio{after: current, through: next}
-	for _, live := range view.tables {
+	for tableIndex := range view.tables {
+		live := &view.tables[tableIndex]
 		deletes.addSource(live.file.EntryCount, live.file.Deletes)
-		for index, sample := range live.file.SpaceSamples {
-			if live.isPartlyMerged() && !live.span.ContainsKey(sample.Key) {
-				continue
-			}
+		span, ownsAllKeys := view.span.Intersect(live.span), view.ownsAllKeys(*live)
+		var previousWeight, weight int64 // Of garbage, which includes the keys outside span.
+		tableBytes := rawToStoredRatio * float64(live.file.StoredBytes)
+		for index := range live.file.SpaceSamples {
+			sample, wasGarbage, isGarbage := &live.file.SpaceSamples[index], true, true
 			share := float64(sample.Weight) / float64(live.file.SpaceWeight)
-			addSample(sample.Sample, live.getShadowedFrom(index), share*rawToStoredRatio*float64(live.file.StoredBytes))
+			if ownsAllKeys || span.ContainsKey(sample.Key) {
+				wasGarbage, isGarbage = addSample(&sample.Sample, live.getShadowedFrom(index), share*tableBytes)
+			}
+			if wasGarbage {
+				previousWeight += int64(sample.Weight)
+			}
+			if isGarbage {
+				weight += int64(sample.Weight)
+			}
 		}
-		if fraction := live.estimateGarbageFraction(view.span, &after, next); fraction >= minTableGarbageFraction &&
-			fraction*rawToStoredRatio*float64(live.file.StoredBytes) > float64(minBytes) &&
-			live.estimateGarbageFraction(view.span, &before, current) < minTableGarbageFraction {
+		previousFraction, fraction := float64(previousWeight)/float64(live.file.SpaceWeight), float64(weight)/float64(live.file.SpaceWeight)
+		if previousFraction < minTableGarbageFraction && fraction >= minTableGarbageFraction && fraction*tableBytes > float64(minBytes) {
 			return true
 		}
 	}
@@ -62,23 +71,14 @@ func (tree *Tree) FreesSpace(current, next hlc.Timestamp, minBytes int64) bool {
 		deletes.addSource(buffer.getCounts())
 		buffer.sampleEntries(bufferSampleCount, func(entry *table.Entry, weight float64) bool {
 			sample := table.Sample{Key: entry.Key, Origin: entry.GetOrigin(), Timestamp: entry.Timestamp}
-			addSample(sample, hlc.MaxTimestamp, weight*float64(len(entry.Key)+len(entry.Value)))
+			if view.span.ContainsKey(entry.Key) {
+				addSample(&sample, hlc.MaxTimestamp, weight*float64(len(entry.Key)+len(entry.Value)))
+			}
 			return true
 		})
 	}
 	freedBytes += max(shadowedBytes, deletes.getFraction()*totalBytes)
 	return freedBytes > max(minFreedFraction*totalBytes, float64(minBytes))
-}
-
-// estimateGarbageFraction returns the part of the table that is outside span, or hidden or shadowed at the timestamp of tombstones.
-func (live liveTable) estimateGarbageFraction(span keyspan.Span, tombstones *tombstone.Cursor, timestamp hlc.Timestamp) float64 {
-	var weight int64
-	for index, sample := range live.file.SpaceSamples {
-		if !span.ContainsKey(sample.Key) || live.getShadowedFrom(index) <= timestamp || tombstones.IsHidden(sample.Key, sample.Origin, sample.Timestamp) {
-			weight += int64(sample.Weight)
-		}
-	}
-	return float64(weight) / float64(live.file.SpaceWeight)
 }
 
 // deleteRatio estimates the fraction of the puts that the point deletes in (after, through] remove.

@@ -52,7 +52,7 @@ func decodeShadows(samples []table.SpaceSample, encoded *manifestpb.SampleShadow
 	return shadows
 }
 
-func (live liveTable) getShadowedFrom(sampleIndex int) hlc.Timestamp {
+func (live *liveTable) getShadowedFrom(sampleIndex int) hlc.Timestamp {
 	return hlc.Timestamp(live.shadows.timestamps[sampleIndex].Load())
 }
 

@@ -40,7 +40,7 @@ func (engine *Engine) LimitSpares(maxBytes int64, eraseThrough hlc.Timestamp) {
 	set.spares = spareSet{maxBytes: maxBytes, eraseThrough: eraseThrough}
 	for _, spare := range previous {
 		if spare.age++; spare.age >= maxSpareAge || !set.spares.addFile(spare) {
-			spare.file.referenceCount--
+			set.releaseFileLocked(spare.file)
 		}
 	}
 }

@@ -77,19 +77,24 @@ func (cache *fileCache) makeOpenError(number Number, cause error) error {
 	return fmt.Errorf("open table %d: %w: %w", number, ErrUnreadable, cause)
 }
 
+// acquireFile opens a file without the mutex, because that may wait for the disk, and every read takes the mutex.
 func (cache *fileCache) acquireFile(number Number) (*openFile, error) {
 	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if file := cache.files[number]; file != nil {
-		cache.recency.MoveToFront(file.element)
-		file.referenceCount++
-		return file, nil
+	cached := cache.acquireCachedLocked(number)
+	if cache.mutex.Unlock(); cached != nil {
+		return cached, nil
 	}
 	handle, err := cache.fs.Open(cache.getPath(number))
 	if err != nil {
 		return nil, cache.makeOpenError(number, err)
 	}
 	handle.DisableReadahead() // Cursors know better which blocks they need.
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cached = cache.acquireCachedLocked(number); cached != nil {
+		_ = handle.Close() // It was not used.
+		return cached, nil
+	}
 	file := &openFile{File: handle, number: number, referenceCount: 2}
 	file.element = cache.recency.PushFront(file)
 	cache.files[number] = file
@@ -97,6 +102,15 @@ func (cache *fileCache) acquireFile(number Number) (*openFile, error) {
 		cache.evictLocked(cache.recency.Back().Value.(*openFile))
 	}
 	return file, nil
+}
+
+func (cache *fileCache) acquireCachedLocked(number Number) *openFile {
+	file := cache.files[number]
+	if file != nil {
+		cache.recency.MoveToFront(file.element)
+		file.referenceCount++
+	}
+	return file
 }
 
 func (cache *fileCache) releaseFile(file *openFile) {
