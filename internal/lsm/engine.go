@@ -89,6 +89,7 @@ type Engine struct {
 	// tableSalt makes the IDs of new tables differ from those of every earlier Open.
 	tableSalt uint64
 	lastRunID atomic.Uint64
+	usesZstd  atomic.Bool
 	// These decide getMaxTableBytes.
 	boundsTables         atomic.Bool
 	compactionSpaceBytes atomic.Int64

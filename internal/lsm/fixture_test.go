@@ -41,6 +41,7 @@ func (shard *fixture) openEngine() (recovered []Recovered) {
 	shard.engine, recovered, err = Open(shard.options)
 	require.NoError(shard.t, err)
 	shard.engine.EnableBoundedTables()
+	shard.engine.EnableZstdBlocks()
 	return recovered
 }
 

@@ -213,7 +213,7 @@ type SnapshotWriter struct {
 
 // NewSnapshotWriter does no I/O. The caller ends the writer with Install or Abort.
 func (engine *Engine) NewSnapshotWriter(spec TreeSpec) *SnapshotWriter {
-	return &SnapshotWriter{spec: spec, builder: tableBuilder{engine: engine, span: spec.Span, isLongLived: true}}
+	return &SnapshotWriter{spec: spec, builder: tableBuilder{engine: engine, span: spec.Span}}
 }
 
 // SetMetadata replaces the metadata of the spec, and retains it.

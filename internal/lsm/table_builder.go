@@ -53,8 +53,11 @@ func (builder *tableBuilder) beginRevision(source *tableFile) {
 	}
 }
 
+// EnableZstdBlocks lets later windows use table.CompressionSmall. It follows the gate version.ZstdBlocks.
+func (engine *Engine) EnableZstdBlocks() { engine.usesZstd.Store(true) }
+
 func (builder *tableBuilder) getCompression() table.Compression {
-	if builder.isLongLived {
+	if builder.isLongLived && builder.engine.usesZstd.Load() {
 		return table.CompressionSmall
 	}
 	return table.CompressionFast
@@ -130,10 +133,8 @@ func (builder *tableBuilder) checkWrite(byteCount int) error {
 
 // mayCopyBlock is false if the block should be compressed harder, or if the table must end within it.
 func (builder *tableBuilder) mayCopyBlock(whole table.WholeBlock) bool {
-	source := whole.GetTable()
 	storedBytes, _ := whole.GetSizes()
-	return (!builder.isLongLived || source.MaxTimestamp >= source.MinTimestamp.Add(longLivedDuration)) &&
-		!builder.isFullBefore(whole.GetLastKey(), storedBytes)
+	return whole.IsCompressedAs(builder.getCompression()) && !builder.isFullBefore(whole.GetLastKey(), storedBytes)
 }
 
 // finishTable syncs the current table. isFull says whether it ends because of its size.

@@ -145,8 +145,10 @@ func (merge *tableMerge) newBuilder(sources []liveTable) *tableBuilder {
 		pace: base.engine.options.PaceCompaction, indexedSpans: merge.compaction.tree.listIndexedSpans(), endsAtFullTable: !merge.commitsOnce,
 		expectedBytes: sumLiveBytes(sources), bypassesPageCache: areMostlyUncached(listFirstTables(sources)),
 	}
-	longLivedTimestamp := getMinTimestamp(merge.inputs).Add(longLivedDuration)
-	builder.isLongLived = slices.ContainsFunc(sources, func(live liveTable) bool { return live.file.MaxTimestamp >= longLivedTimestamp })
+	// A run that has not reached the GC threshold is merged again by its first erasure.
+	minTimestamp := getMinTimestamp(merge.inputs)
+	builder.isLongLived = minTimestamp <= base.gcThreshold &&
+		slices.ContainsFunc(sources, func(live liveTable) bool { return live.file.MaxTimestamp >= minTimestamp.Add(longLivedDuration) })
 	if merge.revises && !sources[0].isPartlyMerged() {
 		builder.beginRevision(sources[0].file)
 	}

@@ -58,7 +58,7 @@ func (encoder *StreamEncoder) FinishBlock() {
 	}
 	encoder.gaps.observeBlock(encoder.records, GetRecordKey(encoder.records[encoder.lastOffset:]))
 	start := len(encoder.Output)
-	encoder.Output = appendStoredBlock(binary.LittleEndian.AppendUint32(encoder.Output, 0), encoder.records, 0, CompressionSmall)
+	encoder.Output = appendStoredBlock(binary.LittleEndian.AppendUint32(encoder.Output, 0), encoder.records, 0, CompressionFast)
 	binary.LittleEndian.PutUint32(encoder.Output[start:], uint32(len(encoder.Output)-start-streamLengthBytes))
 	encoder.records = encoder.records[:0]
 	if cap(encoder.records) > maxReusedBytes {
@@ -79,7 +79,7 @@ func (decoder *StreamDecoder) DecodeBlock(stream []byte) (rest []byte, err error
 	if len(stream) >= streamLengthBytes {
 		length, stream = int(binary.LittleEndian.Uint32(stream)), stream[streamLengthBytes:]
 	}
-	if length < blockTrailerBytes || length > len(stream) || stream[length-blockTrailerBytes] > encodingMinLZ {
+	if length < blockTrailerBytes || length > len(stream) || !isDataEncoding(stream[length-blockTrailerBytes]) {
 		return nil, fmt.Errorf("the next %d of %d bytes are not a data block", length, len(stream))
 	}
 	decoder.encoded = stream[:length-checksumBytes]
@@ -92,6 +92,8 @@ func (decoder *StreamDecoder) DecodeBlock(stream []byte) (rest []byte, err error
 	}
 	return stream[length:], decoder.decoded.findOffsets(decoder.decoded.offsets[:0], false)
 }
+
+func isDataEncoding(encoding byte) bool { return encoding <= encodingMinLZ || encoding == encodingZstd }
 
 // ListEntries yields the entries of the decoded block. Each is valid until the next.
 func (decoder *StreamDecoder) ListEntries() iter.Seq[*Entry] {

@@ -149,7 +149,7 @@ func (writer *Writer) indexLastBlock(nextKey []byte) {
 
 func (writer *Writer) finishDataBlock() {
 	if len(writer.records) > 0 {
-		writer.observeDataBlock(writer.records, writer.storeBlock(writer.records))
+		writer.observeDataBlock(writer.records, writer.storeCompressedBlock(writer.records, writer.compression))
 		writer.records = writer.records[:0]
 	}
 }
@@ -188,9 +188,14 @@ func (writer *Writer) beginBlock() (start int, offset int64) {
 	return len(writer.pending), writer.writtenBytes + int64(len(writer.pending))
 }
 
+// storeBlock is for the blocks other than those of data.
 func (writer *Writer) storeBlock(records []byte) blockHandle {
+	return writer.storeCompressedBlock(records, CompressionFast)
+}
+
+func (writer *Writer) storeCompressedBlock(records []byte, compression Compression) blockHandle {
 	start, offset := writer.beginBlock()
-	writer.pending = appendStoredBlock(writer.pending, records, writer.id.getChecksumSeed(offset), writer.compression)
+	writer.pending = appendStoredBlock(writer.pending, records, writer.id.getChecksumSeed(offset), compression)
 	return blockHandle{offset, int64(len(writer.pending) - start)}
 }
 

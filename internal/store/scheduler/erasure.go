@@ -183,4 +183,7 @@ func (scheduler *Scheduler) SetClusterVersion(clusterVersion uint32) {
 	if scheduler.clusterVersion = clusterVersion; version.BoundedTables.IsEnabled(clusterVersion) {
 		scheduler.engine.EnableBoundedTables()
 	}
+	if version.ZstdBlocks.IsEnabled(clusterVersion) {
+		scheduler.engine.EnableZstdBlocks()
+	}
 }
