@@ -34,6 +34,9 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Erasing by replacing blocks](table-revisions.md)
 - [Bounded table files](bounded-tables.md)
 - [Compacting by time](time-windows.md)
+- [Compressing real text](text-compression.md)
+- [Nodes of 200 GB and 2 TB](cloned-nodes.md)
+- [Flushes that stopped the loop](flushes-and-the-loop.md)
 - [`erased` waits for purged shard bounds](purged-bounds.md)
 - [Seals](seals.md)
 - [Retention policies](retention.md)
