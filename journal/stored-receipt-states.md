@@ -39,7 +39,7 @@ each purge gets one more empty row.
 
 ## The model
 
-`TestLevelingModel` in `internal/directory/erasure` visits all 32,993 to 107,412 states of each variant: two shards that merge, limits of purged bounds, an absent node and an old disk. It has no clocks, no
+`TestLevelingModel` in `internal/directory/erasure` visits every state, up to 107,412 in a variant, of two shards that merge, limits of purged bounds, an absent node and an old disk. It has no clocks, no
 multi-shard purge and no second merge; the simulation has the last. The design has no violation.
 
 | Variant | Violation |
@@ -68,6 +68,10 @@ The simulation's search for deleted bounds under random faults used to skip each
 | Full disks | If the system shards take no writes, the step stays and the purge of its bound waits. |
 | Seals, feeds, roles, cutoffs | None: they read no watermark. |
 | Mixed releases | Below cluster version 7 nothing is leveled, and the attachment has spans (`backup/cleared_spans.go`). Receipts need no migration: the first pass after the finalization writes the rows before it drops the spans (`TestFinalizationDropsTheSpansOfTheAttachment`). |
+
+## On real processes
+
+With this change, 0 of 56 trials had a purged bound in a file at `erased`. That is a weak check: 0.13.0 passes it too. The cost on the main job was not benchmarked.
 
 ## Not covered, by reading
 

@@ -26,6 +26,10 @@ No answer depends on an assignment, so this has no model of its own: a deposed l
 
 `write_monitor.go` and `write_attempts.go` therefore stay. `backup/leadership_handover.go` and `liveness.RestrictionNoRepository` serve only cluster version 6.
 
+On five processes whose S3 mock refused one leader's key for 100 s, the loss of the cluster lost the last 4 s. That ran once.
+
+By reading, a ledger's substitute that can write, but cannot reach some shard, stays the writer until the directory's leader changes.
+
 ## Interactions
 
 | With | Effect, or test in `internal/simulation` |
