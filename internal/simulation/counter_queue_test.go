@@ -105,6 +105,25 @@ func TestAddWaitsForThePartOfAnotherHomeShard(t *testing.T) {
 	scenario.requireTotal(8, 2)
 }
 
+func TestAddThatOutwaitsItsTimeoutIsNotLogged(t *testing.T) {
+	t.Parallel()
+	scenario := startTwoShardScenario(t, 0)
+	scenario.prepareAddFromOtherHome()
+	leader, responses := scenario.machines[2], make([]*pb.Response, 2)
+	scenario.machines[1].process.Pause()
+	scenario.world.Schedule(50*time.Millisecond, scenario.machines[1].process.Resume)
+	leader.process.Post(func() {
+		for index, milliseconds := range []uint32{20, 2000} {
+			request := &pb.Request{Write: scenario.makeCountedWrite(7, 8), TimeoutMilliseconds: milliseconds}
+			leader.node.Store.Serve(request, func(response *pb.Response) { responses[index] = proto.CloneOf(response) })
+		}
+	})
+	scenario.waitForResponses(responses, time.Second)
+	require.Equal(t, pb.ErrorCode_ERROR_CODE_OVERLOADED, responses[0].Error.GetCode())
+	require.Nil(t, responses[1].Error)
+	scenario.requireTotal(8, 2)
+}
+
 func TestAddsBehindAStalledPartAreRefusedBeforeTheirAttemptsTimeOut(t *testing.T) {
 	t.Parallel()
 	scenario := startTwoShardScenario(t, 0)

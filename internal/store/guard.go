@@ -5,6 +5,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // Guard checks a user's request against its shard.
@@ -20,6 +21,26 @@ func guardRead(guard Guard, machine *shard.Machine, respond Responder) Responder
 			}
 		}
 		respond(response)
+	}
+}
+
+// addDeadline returns a guard that also refuses a write whose timeout passes before it is logged. Only an extended write can wait
+// that long, behind the other writes of its counters.
+func (store *Store) addDeadline(guard Guard, request *pb.Request) Guard {
+	if request.TimeoutMilliseconds == 0 || !request.Write.IsExtended() {
+		return guard
+	}
+	loop := store.options.Loop
+	deadline := loop.GetMonotonicTime() + request.GetTimeout()
+	return func(rolesVersion *shardpb.SettingVersion, state *shard.State) *pb.Error {
+		switch {
+		case loop.GetMonotonicTime() >= deadline:
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the write's timeout_milliseconds passed before it could be logged")
+		case guard == nil:
+			return nil
+		default:
+			return guard(rolesVersion, state)
+		}
 	}
 }
 

@@ -105,7 +105,7 @@ func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request
 	case request.Write != nil && !store.Timestamps.IsAfterTimestampAllowed(target, hlc.Timestamp(request.Write.AfterTimestamp)):
 		store.serveAfterPoll(id, "after_timestamp", hlc.Timestamp(request.Write.AfterTimestamp), request, guard, respond)
 	case request.Write != nil:
-		target.WriteGuarded(request.Write, guard, addPreconditionTimestamp(target, request.Write, respond))
+		target.WriteGuarded(request.Write, store.addDeadline(guard, request), addPreconditionTimestamp(target, request.Write, respond))
 	case session != nil && local.span.ContainsSpan(getSessionSpan(request)):
 		target.ReadInSession(request, getSessionSpan(request), timestamp, respondToRead)
 	case request.Get != nil:
