@@ -145,6 +145,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Wake-ups, pacing and processors](event-loop.md)
 - [Pacing within the latency limits](pacing.md)
 - [Threads and ticks that follow the load](threads-follow-load.md)
+- [Reads without workers, and large pages without a copy](reads-without-workers.md)
 - [Packets per node, and an interval that follows the load](packets.md)
 - [Keeping a node within its memory](memory-limit.md)
 - [Starved nodes](starved-nodes.md)
@@ -215,7 +216,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Where the time goes in release 0.13.0](time-table-0.13.0.md)
 - [Where the time goes in release 0.14.0](time-table-0.14.0.md)
 - [Release 0.14.0 against 0.13.0 on one machine](time-table-0.14.0-local.md)
-- [A primary only with room for five times its load](room-for-a-burst.md)
+- [How much room a primary needs](room-for-a-burst.md)
 - [One unreported failure in a run without faults](unreported-failure.md)
 - [Choosing the loads for the comparison with etcd](etcd-comparison.md)
 - [What real machines revealed](real-machines.md)
