@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/wilvane/tidemark/benchmarks/probe"
 	"github.com/wilvane/tidemark/internal/workload"
@@ -24,6 +25,8 @@ type generatorMachine struct {
 	Index   int                `json:"index"`
 	Reports []*workload.Report `json:"reports"`
 	Probes  probe.Samples      `json:"probes"`
+	// Seconds is the progress of the first generator.
+	Seconds []progressSecond `json:"seconds"`
 }
 
 // loadResult describes one load.
@@ -73,7 +76,7 @@ func (run *run) listGeneratorCommands(processCount int, flags []string) (command
 	for offset := range processCount {
 		index := run.generatorIndex*processCount + offset
 		commands = append(commands, slices.Concat([]string{
-			generator, "workload", "run", "--output=json", fmt.Sprint("--skip-cpu=", index > 0),
+			generator, "workload", "run", "--output=json", fmt.Sprint("--skip-cpu=", index > 0 || len(run.faultNames) > 0),
 			fmt.Sprint("--shards=", shardCount), fmt.Sprint("--clients=", max(1, run.clientCount/totalCount)),
 			fmt.Sprint("--generator-count=", totalCount), fmt.Sprint("--generator-index=", index),
 		}, run.connectionFlags, run.getTrafficFlags(processCount), flags))
@@ -97,7 +100,7 @@ func (run *run) measureLoad(ctx context.Context) (*loadResult, error) {
 		return nil, err
 	}
 	sampleNodes := func() { sampler.sampleNodes(ctx) }
-	watcher := &progressWatcher{onStart: []func(){sampleNodes}, onEnd: []func(){sampleNodes}}
+	watcher := &progressWatcher{onStart: []func(){sampleNodes}, onEnd: []func(){sampleNodes}, startTime: time.Now().Add(run.warmUp)}
 	stopProbes := func() (samples probe.Samples) { return samples }
 	if run.printsTimeTable {
 		if stopProbes, err = run.watchWithProbes(ctx, watcher); err != nil {
@@ -106,7 +109,7 @@ func (run *run) measureLoad(ctx context.Context) (*loadResult, error) {
 	}
 	load, err := run.runGenerators(ctx, watcher, run.listGeneratorCommands(run.processCount, run.getTimeFlags())...)
 	if samples := stopProbes(); load != nil {
-		load.Intervals, load.Machines[0].Probes = sampler.listIntervals(), samples
+		load.Intervals, load.Machines[0].Probes, load.Machines[0].Seconds = sampler.listIntervals(), samples, watcher.seconds
 	}
 	return load, err
 }
@@ -114,6 +117,8 @@ func (run *run) measureLoad(ctx context.Context) (*loadResult, error) {
 // progressWatcher receives a generator's progress. It calls onStart after the first measured second, and onEnd after the last.
 type progressWatcher struct {
 	onStart, onEnd []func()
+	startTime      time.Time
+	seconds        []progressSecond
 }
 
 func (watcher *progressWatcher) Write(progress []byte) (int, error) {
@@ -122,6 +127,7 @@ func (watcher *progressWatcher) Write(progress []byte) (int, error) {
 			(*callbacks)[0]()
 		}
 	}
+	watcher.seconds = append(watcher.seconds, parseProgress(progress, time.Since(watcher.startTime))...)
 	callOnce("Z run ", &watcher.onStart)
 	callOnce("reading the checked tenants", &watcher.onEnd)
 	return len(progress), nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -20,6 +21,8 @@ import (
 
 // A machine's node listens on the port in --machines. Its probe server and the barrier use the next two.
 const probePortOffset, barrierPortOffset = 1, 2
+
+const zoneCount = 3
 
 // addToPort returns an empty string unless address is a host and a port.
 func addToPort(address string, offset uint64) string {
@@ -114,7 +117,7 @@ func (run *run) createCluster(ctx context.Context) error {
 }
 
 func (run *run) serveOnMachine(ctx context.Context, barrier *barrier, temporaryDirectory string) (_ *loadResult, err error) {
-	stop, err := run.startMachineNode(ctx, filepath.Join(temporaryDirectory, "node"))
+	process, stop, err := run.startMachineNode(ctx, filepath.Join(temporaryDirectory, "node"))
 	if err != nil {
 		return nil, err
 	}
@@ -129,6 +132,26 @@ func (run *run) serveOnMachine(ctx context.Context, barrier *barrier, temporaryD
 			return nil, err
 		}
 	}
+	load := &loadResult{}
+	if len(run.faultNames) > 0 {
+		err = run.injectFaults(ctx, process, time.Now().Add(run.warmUp))
+	} else {
+		load.Intervals, err = run.sampleMachineNode(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	hasFailure, err := barrier.gatherResults(load)
+	if hasFailure || err != nil {
+		err = errors.Join(err, run.keepFailureReport(map[string][]byte{}))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return load, nil
+}
+
+func (run *run) sampleMachineNode(ctx context.Context) ([]nodeInterval, error) {
 	sampler, err := newNodeSampler(run.nodes, "")
 	if err != nil {
 		return nil, err
@@ -141,56 +164,47 @@ func (run *run) serveOnMachine(ctx context.Context, barrier *barrier, temporaryD
 		}
 		sampler.sampleNodes(ctx)
 	}
-	load := &loadResult{Intervals: sampler.listIntervals()}
-	hasFailure, err := barrier.gatherResults(load)
-	if hasFailure || err != nil {
-		err = errors.Join(err, run.keepFailureReport(map[string][]byte{}))
-	}
-	if err != nil {
-		return nil, err
-	}
-	return load, nil
+	return sampler.listIntervals(), nil
 }
 
 // startMachineNode starts this machine's node and probe server. stop ends both, and removes dataDirectory.
-func (run *run) startMachineNode(ctx context.Context, dataDirectory string) (stop func() error, err error) {
+func (run *run) startMachineNode(ctx context.Context, dataDirectory string) (process *nodeProcess, stop func() error, err error) {
 	address := run.machines[run.machineIndex]
 	arguments := []string{
 		run.executable, "start", "--insecure", "--data-dir=" + dataDirectory, "--listen=" + getListenAddress(address), "--advertise=" + address,
-		"--join=" + run.endpoints, fmt.Sprint("--zone=zone-", run.machineIndex%3),
+		"--join=" + run.endpoints, fmt.Sprint("--zone=zone-", run.machineIndex%zoneCount),
 	}
 	if run.nodeMemoryMiB != 0 {
 		arguments = append(arguments, fmt.Sprintf("--memory=%dMiB", run.nodeMemoryMiB))
 	}
 	logFile, err := os.Create(dataDirectory + ".log")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	defer logFile.Close()
 	listener, err := net.Listen("tcp", getListenAddress(run.probeAddresses[run.machineIndex]))
 	if err != nil {
-		return nil, err
+		return nil, nil, errors.Join(err, logFile.Close())
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	command := newCommand(ctx, run.serverCores, slices.Concat(arguments, strings.Fields(run.serverFlags), run.extraServerFlags)...)
-	command.Stderr, command.Cancel = logFile, func() error { return command.Process.Kill() }
-	if err := command.Start(); err != nil {
-		cancel()
-		return nil, errors.Join(err, listener.Close())
+	process = &nodeProcess{newCommand: func() *exec.Cmd {
+		command := newCommand(context.WithoutCancel(ctx), run.serverCores, slices.Concat(arguments, strings.Fields(run.serverFlags), run.extraServerFlags)...)
+		command.Stderr = logFile
+		return command
+	}}
+	if err := process.startProcess(); err != nil {
+		return nil, nil, errors.Join(err, listener.Close(), logFile.Close())
 	}
-	run.nodes = []node{{Address: address, ProcessID: command.Process.Pid, DataDirectory: dataDirectory}}
+	run.nodes = []node{{Address: address, ProcessID: process.command.Process.Pid, DataDirectory: dataDirectory}}
+	probeContext, cancel := context.WithCancel(ctx)
 	var group errgroup.Group
 	group.Go(func() error {
-		return probe.Serve(ctx, listener, run.probeAddresses, run.machineIndex, dataDirectory+".probe")
+		return probe.Serve(probeContext, listener, run.probeAddresses, run.machineIndex, dataDirectory+".probe")
 	})
-	group.Go(func() error {
-		if err := command.Wait(); ctx.Err() == nil {
-			return errors.Join(errors.New("the node ended early"), err, run.keepFailureReport(map[string][]byte{}))
-		}
-		return nil
-	})
-	return func() error {
+	return process, func() error {
 		cancel()
-		return errors.Join(group.Wait(), os.RemoveAll(dataDirectory))
+		err := process.killProcess()
+		if err != nil {
+			err = errors.Join(err, run.keepFailureReport(map[string][]byte{}))
+		}
+		return errors.Join(err, group.Wait(), logFile.Close(), os.RemoveAll(dataDirectory))
 	}, nil
 }

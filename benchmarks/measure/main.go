@@ -49,6 +49,7 @@ type options struct {
 	generatorCount, generatorIndex int
 	machines                       []string
 	machineIndex                   int
+	faultNames                     []string
 }
 
 func main() {
@@ -114,6 +115,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.IntVar(&parsed.generatorIndex, "generator-index", 0, "this command's index among them, from 0")
 	flags.StringSliceVar(&parsed.machines, "machines", nil, "the host:port of each machine that runs this command: first --nodes servers, then the generators")
 	flags.IntVar(&parsed.machineIndex, "machine-index", 0, "this machine's index among them, from 0")
+	flags.StringSliceVar(&parsed.faultNames, "faults", nil, fmt.Sprint("with --machines: a sequence of ", listNames(faults), ", which replaces --duration"))
 	if err := flags.Parse(arguments[1:]); err != nil {
 		return nil, err
 	}
@@ -122,6 +124,9 @@ func parseOptions(arguments []string) (*options, error) {
 	}
 	if parsed.tenantsPerNode != 0 {
 		parsed.workloadFlags += fmt.Sprint(" --tenants=", parsed.tenantsPerNode*parsed.nodeCount)
+	}
+	if len(parsed.faultNames) > 0 {
+		parsed.duration = joinFaults(parsed.faultNames).duration
 	}
 	if err := parsed.validateOptions(); err != nil || len(parsed.machines) == 0 {
 		return parsed, err
@@ -154,6 +159,11 @@ func (options *options) validateOptions() error {
 			return fmt.Errorf("--shapes has %q, expected 'all' or some of %v", name, listNames(shapes))
 		}
 	}
+	for _, name := range options.faultNames {
+		if _, isFound := faults[name]; !isFound {
+			return fmt.Errorf("--faults has %q, expected some of %v", name, listNames(faults))
+		}
+	}
 	for name, count := range map[string]int{
 		"--servers": len(options.servers), "--shapes": len(options.shapeNames), "--rounds": options.roundCount,
 		"--nodes": options.nodeCount, "--clients": options.clientCount, "--generator-count": options.generatorCount,
@@ -169,6 +179,8 @@ func (options *options) validateOptions() error {
 		return errors.New("--servers has postgres, which supports neither aged and one-leader nor --tls, --nodes, --dir or --endpoints")
 	case options.printsTimeTable && (options.endpoints != "" || slices.Contains(options.servers, postgresServer)):
 		return errors.New("--time-table supports neither postgres nor --endpoints")
+	case len(options.faultNames) > 0 && (len(options.machines) == 0 || options.printsTimeTable):
+		return errors.New("--faults needs --machines, and does not support --time-table")
 	case options.hasOneLeader && options.nodeCount > 5:
 		return fmt.Errorf("--nodes is %d, expected at most 5 for the point one-leader", options.nodeCount)
 	case options.hasBackup && (options.endpoints+options.clusterDirectory != "" || slices.Contains(options.servers, postgresServer)):

@@ -37,6 +37,8 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		"light --machines=a":                 `--machines has "a"`,
 		"light --machines=a:1":               "--nodes is 5",
 		"light --time-table --endpoints=a:1": "--time-table supports",
+		"light --faults=flood":               `--faults has "flood"`,
+		"light --faults=zone":                "--faults needs --machines",
 		"aged --node-memory-mib=0":           "--node-memory-mib is 0",
 	} {
 		_, err := parseOptions(strings.Fields(arguments))

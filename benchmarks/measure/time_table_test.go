@@ -33,7 +33,7 @@ func newGeneratorMachine(index int, readP99Ms, echoP99Ms float64) generatorMachi
 	report.Operations[4] = workload.Latency{Count: 1, P50Ms: 4, P99Ms: readP99Ms}
 	return generatorMachine{index, []*workload.Report{report}, probe.Samples{
 		probe.Echo: {echoP99Ms, 1, 1}, probe.QuorumEcho: {2, 5, 2}, probe.ConfirmedPage: {4, 4, 10},
-	}}
+	}, nil}
 }
 
 func TestTimeTableRelatesLatenciesToProbes(t *testing.T) {

@@ -1,0 +1,136 @@
+#!/usr/bin/env bash
+# Runs one step of the trial of a large cluster on this machine. README.md has the variables and the order of the steps.
+set -uo pipefail
+read -ra hosts <<<"$HOSTS"
+base_port=${BASE_PORT:-7420} nodes_per_machine=${NODES_PER_MACHINE:-8} shard_count=${SHARD_COUNT:-100000}
+host=${hosts[MACHINE_INDEX]} generator_index=$((MACHINE_INDEX - SERVER_COUNT)) generator_count=$((${#hosts[@]} - SERVER_COUNT))
+ports=$(seq "$base_port" $((base_port + nodes_per_machine - 1)))
+listen_host=0.0.0.0
+[[ $host == 127.* ]] && listen_host=$host
+TIDEMARK_ENDPOINTS=$(printf "%s:$base_port\n" "${hosts[@]:0:5}" | paste -sd,)
+export TIDEMARK_ENDPOINTS AWS_ACCESS_KEY_ID=fleet AWS_SECRET_ACCESS_KEY=fleet
+mkdir -p "$DATA_DIRECTORY" "$OUTPUT_DIRECTORY"
+
+# time_command LABEL COMMAND... keeps the command's output in a file, and prints its duration and last line.
+time_command() {
+  local label=$1 start_time=$EPOCHREALTIME exit_code
+  timeout -s INT -k 5 "${STEP_TIMEOUT:-60}" "${@:2}" >"$DATA_DIRECTORY/output" 2>&1
+  exit_code=$?
+  { date -u "+== %T $label"; head -c 3000 "$DATA_DIRECTORY/output"; echo; tail -c 6000 "$DATA_DIRECTORY/output"; } >>"$OUTPUT_DIRECTORY/commands.log"
+  echo "$(date -u +%T) $label: $(((${EPOCHREALTIME/./} - ${start_time/./}) / 1000)) ms, exit $exit_code: $(tail -1 "$DATA_DIRECTORY/output" | cut -c-200)" |
+    tee -a "$OUTPUT_DIRECTORY/times.log"
+}
+
+server_start() {
+  date -u "+%T.%3N start" >>"$OUTPUT_DIRECTORY/faults.log"
+  for port in $ports; do
+    "$TIDEMARK" start --insecure --data-dir "$DATA_DIRECTORY/node-$port" --listen "$listen_host:$port" --advertise "$host:$port" \
+      --zone "zone-$((MACHINE_INDEX % 3))" --join "$TIDEMARK_ENDPOINTS" --memory "${NODE_MEMORY:-1GiB}" "$@" >>"$DATA_DIRECTORY/node-$port.log" 2>&1 &
+    echo $! >"$DATA_DIRECTORY/node-$port.pid"
+  done
+}
+
+server_signal() {
+  date -u "+%T.%3N $1" >>"$OUTPUT_DIRECTORY/faults.log"
+  cat "$DATA_DIRECTORY"/node-*.pid | xargs kill "-$1"
+}
+
+# server_kill [reboot] also removes the witnesses with "reboot".
+server_kill() {
+  local witnesses
+  witnesses=$(sed 's|.*|/proc/&/maps|' "$DATA_DIRECTORY"/node-*.pid | xargs grep -ho '/dev/shm/tidemark-.*\.witness')
+  server_signal KILL
+  for port in $ports; do tail -s 0.05 --pid="$(<"$DATA_DIRECTORY/node-$port.pid")" -f /dev/null; done
+  [[ ${1:-} != reboot ]] || xargs rm -f <<<"$witnesses"
+}
+
+# server_sample LABEL sums the metrics of this machine's nodes.
+server_sample() {
+  for port in $ports; do curl -sm 5 "http://$host:$port/metrics"; done |
+    awk -v time="$EPOCHREALTIME" '/^(tidemark_|process_cpu|process_resident)/ && (!/_bucket/ || /loop/) { value = $NF; $NF = ""; sums[$0] += value }
+      END { print "time", time; for (name in sums) if (sums[name]) printf "%s%.9g\n", name, sums[name] }' | gzip >"$OUTPUT_DIRECTORY/metrics-$1.gz"
+  head -1 /proc/stat >"$OUTPUT_DIRECTORY/ticks-$1"
+}
+
+# server_profile LABEL SECONDS profiles the first node of the first eight machines, which include the directory's first voters.
+server_profile() {
+  ((MACHINE_INDEX >= 8)) || curl -sm $(($2 + 10)) -o "$OUTPUT_DIRECTORY/profile-$1" "http://$host:$base_port/debug/pprof/profile?seconds=$2"
+}
+
+server_logs() {
+  for port in $ports; do sed "s/^/$port /" "$DATA_DIRECTORY/node-$port.log" | cut -c-400 | gzip | head -c 30000 >"$OUTPUT_DIRECTORY/node-$port.log.gz"; done
+}
+
+# generator_load LABEL TOTAL_RATE SECONDS [FLAG...]
+generator_load() {
+  timeout -s INT -k 40 $(($3 + 50)) "$TIDEMARK" workload run --output json --shards 1 --generator-index "$generator_index" --generator-count "$generator_count" \
+    --rate $(($2 / generator_count)) --clients 8 --skip-cpu --max-checked-rate 1500 --max-checked-rows 150000 --duration "$3s" "${@:4}" \
+    >"$OUTPUT_DIRECTORY/load-$1.json" 2>"$OUTPUT_DIRECTORY/load-$1.log"
+  echo "exit $?" "$(grep -m 6 -E '^  "(rows_per_second|write_p99_ms|longest_write_ms|error_count|cutoff_timeout_count|violation_count)"' "$OUTPUT_DIRECTORY/load-$1.json" |
+    sed -E 's/.*: ([0-9]+).*/\1/' | xargs)"
+}
+
+generator_clients() { "$CLIENTSTART" -endpoints "$TIDEMARK_ENDPOINTS" -clients $(($1 / generator_count)) | tail -1 | tee -a "$OUTPUT_DIRECTORY/clients.log"; }
+
+operator_create() {
+  time_command init "$TIDEMARK" init
+  # shellcheck disable=SC2016 # The inner shell expands the variables.
+  time_command join bash -c 'until (($("$0" node list | wc -l) > $1)); do sleep 0.5; done' "$TIDEMARK" $((SERVER_COUNT * nodes_per_machine))
+  "$TIDEMARK" workload split-keys --shards "$shard_count" >"$DATA_DIRECTORY/keys"
+  STEP_TIMEOUT=180 time_command pre-split "$TIDEMARK" shard pre-split --hex "$DATA_DIRECTORY/keys"
+}
+
+operator_inspect() {
+  for _ in 1 2 3; do time_command status "$TIDEMARK" status --check; done
+  time_command "role wait" "$TIDEMARK" role wait
+  time_command console curl -sfo /dev/null -w '%{size_download} bytes' "http://${hosts[0]}:$base_port/console/state"
+  time_command scrape curl -sfo /dev/null -w '%{size_download} bytes' "http://${hosts[0]}:$base_port/metrics"
+  time_command "shard list" "$TIDEMARK" shard list
+}
+
+# shellcheck disable=SC2016 # The inner shell expands the variable.
+operator_wait() { time_command available bash -c 'until "$0" status --check >/dev/null 2>&1; do sleep 0.2; done' "$TIDEMARK"; }
+
+operator_feed() { time_command "feed of all keys" "$TIDEMARK" watch --all --until $((EPOCHSECONDS + 3))000000000; }
+
+# operator_offboard DIGITS purges the workload's tenants whose numbers begin with DIGITS, because one tenant has only about eight channels.
+operator_offboard() {
+  local prefix
+  prefix=$(head -c 2 "$DATA_DIRECTORY/keys")$(printf "load-%s" "$1" | od -An -tx1 | tr -d ' ')
+  "$TIDEMARK" shard list --hex --prefix "$prefix" | wc -l
+  time_command offboarding "$TIDEMARK" delete-range --hex --prefix "$prefix" --seal --allow-large --name "offboard-$1" --yes
+  STEP_TIMEOUT=${2:-180} time_command erasure "$TIDEMARK" purge wait "offboard-$1" --require-empty
+  time_command receipt "$TIDEMARK" purge status "offboard-$1"
+}
+
+operator_backup() {
+  local s3_port=$((base_port + 100))
+  mkdir -p "$DATA_DIRECTORY/s3"
+  (cd "$DATA_DIRECTORY/s3" && exec "$WEED" -logtostderr server -s3 -dir=. -ip=127.0.0.1 -s3.ip.bind="$listen_host" -master.telemetry=false -master.peers=none \
+    -master.volumeSizeLimitMB=1024 -s3.port.iceberg=0 -filer.localSocket=filer.socket -s3.localSocket=s3.socket -s3.port="$s3_port" \
+    -master.port=$((s3_port + 1)) -volume.port=$((s3_port + 2)) -filer.port=$((s3_port + 3)) -s3.port.grpc=$((s3_port + 4)) \
+    -master.port.grpc=$((s3_port + 5)) -volume.port.grpc=$((s3_port + 6)) -filer.port.grpc=$((s3_port + 7)) >../s3.log 2>&1) &
+  echo $! >"$DATA_DIRECTORY/s3.pid"
+  curl -sf --retry 30 --retry-delay 1 --retry-all-errors --aws-sigv4 aws:amz:us-east-1:s3 --user fleet:fleet -X PUT "http://$host:$s3_port/backups"
+  local url="s3://backups/fleet?endpoint=http://$host:$s3_port"
+  STEP_TIMEOUT=${1:-120} time_command "backup create" "$TIDEMARK" backup create "$url"
+  time_command "backup list" "$TIDEMARK" backup list "$url"
+  time_command "backup detach" "$TIDEMARK" backup detach "$url"
+  kill -KILL "$(<"$DATA_DIRECTORY/s3.pid")"
+}
+
+operator_recover() { STEP_TIMEOUT=${1:-120} time_command recover "$TIDEMARK" recover --yes; }
+
+# A step is skipped on the machines of the other roles. The operator is the last machine.
+step=$1
+shift
+if declare -F "server_$step" >/dev/null; then
+  ((generator_index >= 0)) || "server_$step" "$@"
+elif declare -F "generator_$step" >/dev/null; then
+  ((generator_index < 0)) || "generator_$step" "$@"
+elif declare -F "operator_$step" >/dev/null; then
+  ((generator_index != generator_count - 1)) || "operator_$step" "$@"
+else
+  echo "unknown step: $step" >&2
+  exit 2
+fi
