@@ -32,6 +32,8 @@ type call struct {
 	done    func(*pb.Response, error)
 	// preferred, if not nil, is the node for a GetTimestamp until an attempt fails.
 	preferred *connection
+	// forwarder is the node of the current attempt if no known replica was up, and otherwise nil.
+	forwarder *connection
 	// probe is set if the call is a probe, which has one attempt and does not count as pending.
 	probe *routing.Probe
 	// sessionRead is set for both calls of a session read, and isHedge for the second.
@@ -173,7 +175,11 @@ func (call *call) selectConnection() (selected *connection, isDirect bool) {
 	if leader := identity.NodeID(segment.Route.GetLeaderNodeId()); node != leader && call.IsBypassed(leader) {
 		client.connections[leader].bypassedSegment.Store(new(segment))
 	}
-	if segment.Route == nil || node != 0 && !isDirect && segment.Route.Shard.FindReplica(node) == nil { // No known replica is up.
+	call.forwarder = nil
+	if segment.Route != nil && !isDirect && segment.Route.Shard.FindReplica(node) == nil {
+		call.forwarder = client.connections[node]
+	}
+	if segment.Route == nil || call.forwarder != nil {
 		client.lookups.addLookup(call.getKeyIn(segment), segment.Route)
 	}
 	if call.retry.GetPath(node).IsBypass {
@@ -202,12 +208,16 @@ func (call *call) IsBypassed(node identity.NodeID) bool {
 
 // FindResponsiveNode implements routing.ClientConnections. The caller holds routeMutex.
 func (call *call) FindResponsiveNode() identity.NodeID {
+	canForward := func(candidate *connection) bool {
+		return candidate.isResponsive(call.attemptTime) &&
+			(call.retry.GetRoute() == nil || call.attemptTime >= time.Duration(candidate.forwardingTime.Load()))
+	}
 	gateway := &call.client.lookups.gateway
-	if node := identity.NodeID(gateway.Load()); call.retry.GetLastFailure() == nil && call.client.connections[node].isResponsive(call.attemptTime) {
+	if node := identity.NodeID(gateway.Load()); call.retry.GetLastFailure() == nil && canForward(call.client.connections[node]) {
 		return node
 	}
 	for node, connection := range call.client.connections {
-		if connection.isResponsive(call.attemptTime) {
+		if canForward(connection) {
 			gateway.Store(uint32(node))
 			return node
 		}
@@ -229,6 +239,9 @@ func (call *call) handleResponse(response *pb.Response) {
 		call.client.updateRoutes(call.binding, failure.Routes)
 		if failure.Code == pb.ErrorCode_ERROR_CODE_WRONG_SHARD && call.findRoute() == call.retry.GetRoute() {
 			call.client.monitor.needsRoutes.Store(true)
+		}
+		if failure.Code == pb.ErrorCode_ERROR_CODE_OVERLOADED && !failure.IsRateLimited && call.forwarder != nil {
+			call.forwarder.forwardingTime.Store(int64(call.client.getTime() + forwardingPause))
 		}
 		if failure.Code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
 			call.binding.received.observeTimestamp(failure.Timestamp)

@@ -128,6 +128,16 @@ func (client *Client) selectCutoffNodes(key []byte) (selected []*connection) {
 	for _, replica := range route.GetShard().GetReplicas() {
 		addNode(client.connections[replica.GetNode()])
 	}
+	for _, needsConnected := range [...]bool{true, false} { // Any node can poll the voters, so a key without a route has its hedges too.
+		for _, candidate := range client.connections {
+			if len(selected) == cutoffNodeCount {
+				break
+			}
+			if candidate.isConnected() == needsConnected {
+				addNode(candidate)
+			}
+		}
+	}
 	if len(selected) == 0 {
 		return []*connection{nil}
 	}

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/routing"
 )
 
 func TestPurgeWithoutATimelyCutoffSendsNoWrite(t *testing.T) {
@@ -72,4 +73,26 @@ func TestRetentionMustBePositive(t *testing.T) {
 	require.NoError(t, expireRows(time.Hour))
 	cutoff := Timestamp(cluster.waitForWrites(t, 1)[0].Cutoff)
 	require.WithinRange(t, cutoff.ToTime().Add(time.Hour), startTime, time.Now())
+}
+
+// A client of a large cluster starts without routes.
+func TestCutoffWithoutARouteDoesNotWaitForPausedNodes(t *testing.T) {
+	for healthyNode := range uint32(3) {
+		runInVirtualTime(t, func(t *testing.T) {
+			cluster := startVirtualCluster(t, func(node uint32, _ *pb.Request) *pb.Response {
+				if node != healthyNode+1 {
+					return nil
+				}
+				return &pb.Response{GetTimestamp: &pb.GetTimestampResponse{Timestamp: testTimestamp}}
+			})
+			for range 10 { // The first node is a random one.
+				client := cluster.dial(t, Options{})
+				client.routeMutex.Lock()
+				client.routes = routing.NewCache()
+				client.routeMutex.Unlock()
+				_, err := client.GetTimestamp(t.Context(), NewPrefixSpan([]byte("a")))
+				require.NoError(t, err)
+			}
+		})
+	}
 }

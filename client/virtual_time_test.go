@@ -178,3 +178,32 @@ func TestClientReconnectsAtOnceToANodeThatLeadsAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestBacklogWithoutAReplicaDoesNotFloodTheOtherNodes(t *testing.T) {
+	const callCount = 300
+	runInVirtualTime(t, func(t *testing.T) {
+		var attemptCount int
+		var isServing bool
+		cluster := startVirtualCluster(t, func(node uint32, request *pb.Request) *pb.Response {
+			if attemptCount++; isServing {
+				return acknowledgeWrite(node, request)
+			}
+			return newRefusal(pb.ErrorCode_ERROR_CODE_OVERLOADED)
+		})
+		client := cluster.dial(t, Options{})
+		client.updateRoutes(client.binding.Load(), []*pb.Route{{Shard: &pb.ShardDescriptor{Id: 3, Generation: 2, Replicas: []*pb.ReplicaDescriptor{{Id: 9}}}}})
+		var results []<-chan error
+		for range callCount {
+			results = append(results, startPut(t.Context(), client))
+		}
+		time.Sleep(10 * time.Second)
+		cluster.mutex.Lock()
+		actualCount := attemptCount
+		isServing = true
+		cluster.mutex.Unlock()
+		for _, result := range results {
+			require.NoError(t, <-result)
+		}
+		require.Less(t, actualCount, 3*callCount)
+	})
+}

@@ -101,10 +101,11 @@ type Coordinator struct {
 	heldRowBytes int
 	readWindows  readWindows
 	// backoffCount is the number of retries that wait.
-	backoffCount   int
-	voterPolls     voterPollState
-	delegatedPolls []delegatedPoll
-	openSpanPolls  map[spanPollKey]*spanPoll
+	backoffCount      int
+	voterPolls        voterPollState
+	nextCutoffLogTime time.Duration
+	delegatedPolls    []delegatedPoll
+	openSpanPolls     map[spanPollKey]*spanPoll
 	// isUnavailable holds the shards of markUnavailable.
 	isUnavailable  map[identity.ShardID]bool
 	sealPriorities []sealPriority

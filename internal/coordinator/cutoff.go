@@ -46,7 +46,14 @@ func (coordinator *Coordinator) findCutoff(request *pb.GetTimestampRequest, isSy
 	job := &job{coordinator: coordinator, isSystem: isSystem}
 	call := &cutoffCall{job: job, spans: convertSpans(request.GetSpans())}
 	startTime, timeout := job.getTime(), request.GetCutoffTimeout()
-	fail := func() { done(0, pb.NewCutoffTimeoutError(timeout, call.cancelPolls())) }
+	fail := func() {
+		reason := call.cancelPolls()
+		if now := job.getTime(); now >= coordinator.nextCutoffLogTime { // The client has given up, and does not get the reason.
+			coordinator.nextCutoffLogTime = now + time.Second
+			coordinator.options.Logger.Info("a default cutoff timed out", "reason", reason, "duration", now-startTime, "shard_count", len(call.polls))
+		}
+		done(0, pb.NewCutoffTimeoutError(timeout, reason))
+	}
 	timer := coordinator.options.Loop.Schedule(timeout, fail)
 	call.campaignDelay = max(timeout, pb.DefaultCutoffTimeout) / 3
 	call.loweringDelay = (call.campaignDelay / 4).Truncate(leaderPollInterval)
