@@ -59,6 +59,26 @@ func TestRestartedPrimaryGetsNoLeadershipBack(t *testing.T) {
 	require.Zero(t, primary.countLeaderships())
 }
 
+func TestPrimaryWithACutLinkToACellMateLosesItsRole(t *testing.T) {
+	fleet, requestCounts := newConcentratedFleet(t)
+	primary := fleet.nodes[slices.Index(requestCounts, slices.Max(requestCounts))]
+	// Only a cell mate has a replica of each shard that the primary leads.
+	peers := primary.Liveness.ListPeers()
+	for _, info := range primary.Store.ListReplicas() {
+		if info.IsLeader && !info.Descriptor.GetShardID().IsSystem() {
+			peers = slices.DeleteFunc(peers, func(peer identity.NodeID) bool { return info.Descriptor.FindReplica(peer) == nil })
+		}
+	}
+	mate := peers[0]
+	fleet.world.Partition([]identity.NodeID{primary.id}, []identity.NodeID{mate})
+	fleet.world.RunFor(15 * time.Second)
+	require.False(t, primary.Liveness.GetStats().IsPrimary)
+	require.Zero(t, fleet.runPhase("cut link", func() { fleet.world.RunFor(10 * time.Second) }))
+	fleet.world.Heal()
+	fleet.world.RunFor(30 * time.Second)
+	require.Equal(t, 3, fleet.countServingNodes(requestCounts))
+}
+
 func TestNodeLeadsNoShardWhileManyOfItsReplicasAreBehind(t *testing.T) {
 	fleet := newFleet(t, 5)
 	fleet.preSplit(20)

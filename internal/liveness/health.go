@@ -58,7 +58,7 @@ const diskDelayLifetime = 8
 
 // healthReport is what a node tells its peers about itself.
 type healthReport struct {
-	// stall is the longest delay of the loop, which decays over Probation.
+	// stall is the longest delay of the loop that stallHistory remembers.
 	stall           time.Duration
 	current, recent latencies
 	// downCount is the number of its peers that are down.
@@ -73,6 +73,7 @@ type healthReport struct {
 type health struct {
 	report     healthReport
 	loop, disk estimator
+	stalls     stallHistory
 	// unexplainedLoop follows Sample.LoopDelay.
 	unexplainedLoop estimator
 	// recentRoundTrip is that of the median link.
@@ -137,7 +138,7 @@ func (monitor *Monitor) updateHealth(stall time.Duration, sample Sample) Restric
 	}
 	health.loop.addSample(stall)
 	health.unexplainedLoop.addSample(sample.LoopDelay)
-	report.stall = min(max(stall, decayStall(report.stall)), maxStall)
+	report.stall = health.stalls.addSample(min(stall, maxStall), slices.ContainsFunc(monitor.sortedPeers, monitor.mayBePaused))
 	report.downCount = uint16(len(monitor.peers) - monitor.GetStats().LiveCount)
 	own := [signalCount]estimate{health.loop.estimate, health.disk.estimate, monitor.estimateRoundTrip(), monitor.estimateLossDelay()}
 	commonStall := monitor.updateTimeout(own[signalRoundTrip])

@@ -231,6 +231,23 @@ func TestFailureAfterAStallOfOtherNodesIsDetectedPromptly(t *testing.T) {
 	}
 }
 
+func TestRepeatedPausesOfTwoNodesAreEachDetectedPromptly(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		for round := range 10 {
+			paused := []identity.NodeID{identity.NodeID(1 + 2*round%5), identity.NodeID(1 + (2*round+1)%5)}
+			for _, id := range paused {
+				nodes[id].process.Pause()
+				world.Schedule(3*time.Second, nodes[id].process.Resume)
+			}
+			world.RunFor(400 * time.Millisecond)
+			for _, node := range nodes[1:] {
+				require.True(t, node.process.IsPaused() || !node.IsLive(paused[0]) && !node.IsLive(paused[1]), "round %d", round)
+			}
+			world.RunFor(5600 * time.Millisecond)
+		}
+	})
+}
+
 func TestHeartbeatOfTheLastReleaseHasNoUtilization(t *testing.T) {
 	expected := LeaderReport{Utilization: 0.5, Slowness: 0.25, Claim: 7, IsCatchingUp: true, IsStarved: true}
 	encoded := heartbeat{report: healthReport{load: Load{LeaderReport: expected}}, unreachedNodes: []identity.NodeID{3}}.appendEncoded(nil)

@@ -17,6 +17,8 @@ const (
 	toleranceFactor = 3
 	// maxStall bounds the timeout, and the tolerated delay of a disk.
 	maxStall = 10 * time.Second
+	// maxPauseGap is the longest time between two pauses of one series. It allows for a caller's search for the next leader.
+	maxPauseGap = 2 * time.Second
 )
 
 // GetTimeout returns the current silence after which a peer is down. It is at least Timeout.
@@ -26,6 +28,7 @@ func (monitor *Monitor) GetTimeout() time.Duration { return monitor.stats.Timeou
 func (monitor *Monitor) updateTimeout(roundTrip estimate) (commonStall time.Duration) {
 	stall := monitor.health.report.stall
 	commonStall = monitor.findCommonValue(stall, func(state *peer) (time.Duration, bool) { return state.report.stall, true })
+	monitor.health.stalls.observeCommonStall(commonStall)
 	monitor.stats.RoundTrip = roundTrip.sustained
 	monitor.stats.Timeout = computeTimeout(max(min(stall, commonStall), roundTrip.recent))
 	monitor.health.recentRoundTrip = roundTrip.recent
@@ -115,6 +118,42 @@ func (monitor *Monitor) IsBetterConnected(node identity.NodeID) bool {
 
 func decayStall(stall time.Duration) time.Duration {
 	return stall - stall/(Probation/HeartbeatInterval)
+}
+
+// stallHistory remembers the delays of the loop, which decay over Probation. A pause, which is a delay above Timeout, lasts only
+// if quorumSize nodes pause in one series, as when a request stalls each new leader. Otherwise it is a failure that an election mends.
+type stallHistory struct {
+	lasting, pause time.Duration
+	// pauseGap is the time since this node or a peer was last paused.
+	pauseGap time.Duration
+}
+
+// addSample takes the delay of one tick, and returns the longest remembered one.
+func (history *stallHistory) addSample(stall time.Duration, isPeerPaused bool) time.Duration {
+	history.lasting, history.pause = decayStall(history.lasting), decayStall(history.pause)
+	if history.pauseGap += HeartbeatInterval; isPeerPaused {
+		history.pauseGap = 0
+	} else if history.pauseGap > maxPauseGap {
+		history.pause = 0
+	}
+	if stall > Timeout {
+		history.pause, history.pauseGap = max(history.pause, stall), 0
+	} else {
+		history.lasting = max(history.lasting, stall)
+	}
+	return max(history.lasting, history.pause)
+}
+
+// observeCommonStall makes the pause last if quorumSize nodes remember one.
+func (history *stallHistory) observeCommonStall(commonStall time.Duration) {
+	if commonStall > Timeout {
+		history.lasting = max(history.lasting, history.pause)
+	}
+}
+
+// mayBePaused reports whether the peer has been down for less than the longest tolerated stall.
+func (monitor *Monitor) mayBePaused(state *peer) bool {
+	return !state.isLive && monitor.getActiveTime()-state.changeTime < maxStall
 }
 
 func (monitor *Monitor) findCommonLatency(getValue func(*healthReport) time.Duration) time.Duration {

@@ -144,7 +144,8 @@ func (elector *elector) handleCampaignTimer() {
 	case election.RepeatRequests:
 		replica.raft.RepeatRequests()
 	case election.Campaign:
-		if replica.raft.ForgetLeader(); replica.raft.CanCampaign() {
+		// On the smaller side of a partition, every replica would otherwise campaign at each timer.
+		if replica.raft.ForgetLeader(); replica.raft.CanCampaign() && replica.getVoterConfiguration().HasQuorum(replica.isLive) {
 			host.stats.Campaigns++
 			replica.raft.Campaign()
 		}

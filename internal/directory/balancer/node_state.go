@@ -64,6 +64,8 @@ func (balancer *Balancer) Measure(replicas []store.ReplicaInfo) {
 	}
 	balancer.view.HasPrimaries = !options.DisableBalancing && leadership.CanConcentrate(layout) &&
 		version.LeaderPlacement.IsEnabled(options.GetClusterVersion())
+	nodeCount := float64(balancer.clusterLoad.GetNodeCount())
+	balancer.view.HintCount = nodeCount * nodeCount * balancer.clusterLoad.GetMeanLeaderCount()
 	isLeaving := func(replica *pb.ReplicaDescriptor) bool { return balancer.view.Cells[replica.GetNode()] == nil }
 	repairCount := 0.0
 	for index := range replicas {
@@ -75,7 +77,7 @@ func (balancer *Balancer) Measure(replicas []store.ReplicaInfo) {
 }
 
 // observeBacklog tells the controller whether the node as a whole is catching up. New leaderships would compete with that work.
-// So is one that cannot log, which would return each leadership at once.
+// So is one that cannot log or is cut off from a cell mate, which would return each leadership at once.
 func (balancer *Balancer) observeBacklog(replicas []store.ReplicaInfo) {
 	var voterCount, behindCount float64
 	for index := range replicas {
@@ -88,7 +90,15 @@ func (balancer *Balancer) observeBacklog(replicas []store.ReplicaInfo) {
 			behindCount++
 		}
 	}
-	balancer.controller.SetCatchingUp(behindCount > max(1, maxBehindShare*voterCount) || balancer.options.GetDiskFault() != "")
+	balancer.controller.SetCatchingUp(behindCount > max(1, maxBehindShare*voterCount) || balancer.options.GetDiskFault() != "" || balancer.hasCutLinkInCell())
+}
+
+// hasCutLinkInCell reports whether the node does not reach a cell mate that the third one reaches.
+func (balancer *Balancer) hasCutLinkInCell() bool {
+	monitor, cell := balancer.options.Liveness, balancer.view.Cells[balancer.options.NodeID]
+	return balancer.view.HasPrimaries && slices.ContainsFunc(cell, monitor.HasOutage) && slices.ContainsFunc(cell, func(mate identity.NodeID) bool {
+		return monitor.IsLive(mate) && monitor.IsWatched(mate) && monitor.CountUnreached(mate, cell) == 0
+	})
 }
 
 // measureRateFactor returns a primary's request rate in the last sample, divided by its usual one. It is zero on other nodes,

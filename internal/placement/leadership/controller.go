@@ -48,6 +48,8 @@ const (
 	// grows by holdFactor, up to maxHoldTime, with each overload that follows within maxHoldTime of a claim.
 	minHoldTime, overloadHoldTime, maxHoldTime = 3 * time.Second, 4 * time.Second, 16 * time.Minute
 	holdFactor                                 = 5
+	// The hold time is also at least that in which the cluster receives View.HintCount hints at maxHintRate per second.
+	maxHintRate = 100_000
 	// spreadTime is how long after a resignation the cell's transfers are not paced.
 	spreadTime = 3 * time.Second
 
@@ -86,6 +88,8 @@ type View struct {
 	Cells   placement.CellIndex
 	// HasPrimaries is false in a cluster whose cells always stay spread.
 	HasPrimaries bool
+	// HintCount is the number of leader hints that the nodes receive if every shard of the cluster changes its leader.
+	HintCount float64
 }
 
 // CanConcentrate reports whether the cells of layout should have primaries. With one link, a primary would lead half of all shards.
@@ -267,6 +271,7 @@ func (controller *Controller) findCandidate(view View) identity.NodeID {
 	if controller.isOverloaded {
 		holdTime = controller.overloadHoldTime
 	}
+	holdTime = max(holdTime, time.Duration(view.HintCount/maxHintRate*float64(time.Second)))
 	if controller.updateTime < controller.roomTime+holdTime {
 		return 0
 	}

@@ -76,6 +76,14 @@ func TestBusyCellIsSpreadWhileItsHostsStealTime(t *testing.T) {
 	}
 }
 
+func TestLargeClusterWaitsForTheTimeOfItsHintsBeforeItConcentrates(t *testing.T) {
+	model := newModel(30, 8, nil)
+	model.hintCount = 100 * maxHintRate
+	assert.Zero(t, model.measure(1, 90*time.Second).concentratedShare)
+	model.measure(1, time.Minute)
+	assert.Equal(t, 1.0, model.getHighestShare())
+}
+
 func TestRecurringBurstsKeepTheCellsSpread(t *testing.T) {
 	model := newSettledModel(30, 8, nil, 1)
 	for index := range 10 {

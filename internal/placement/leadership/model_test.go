@@ -56,6 +56,7 @@ type model struct {
 	nodes        []*modelNode
 	cells        placement.CellIndex
 	hasPrimaries bool
+	hintCount    float64
 	tickCount    int
 	// loadFactor multiplies the normal load.
 	loadFactor float64
@@ -151,7 +152,7 @@ func (node *modelNode) getState() Node {
 }
 
 func (model *model) getView(node *modelNode) View {
-	return View{NodeID: node.ID, Cells: model.cells, HasPrimaries: model.hasPrimaries, GetNode: func(id identity.NodeID) Node {
+	return View{NodeID: node.ID, Cells: model.cells, HasPrimaries: model.hasPrimaries, HintCount: model.hintCount, GetNode: func(id identity.NodeID) Node {
 		if id == node.ID {
 			return node.getState()
 		} else if id == 0 {
