@@ -50,7 +50,7 @@ type basePlanner struct {
 func newBasePlanner(writer *ledgerWriter) *basePlanner {
 	planner := &basePlanner{writer: writer, work: writer.newDispatcher()}
 	planner.work.listCandidates, planner.work.prepareAttempt = planner.listReplicas, planner.prepareAttempt
-	planner.work.onSuccess, planner.work.mustWait = planner.addRun, planner.isShardBusy
+	planner.work.onSuccess, planner.work.findShardStart = planner.addRun, planner.findShardStart
 	// The passes of successive leaders continue each other.
 	planner.losses.PassNumber = uint64(writer.Clock.GetPhysicalTime()) / uint64(uploadIntervalCount*writer.Tuning.LedgerInterval)
 	return planner
@@ -239,11 +239,9 @@ func (planner *basePlanner) extendDueSpans() []keyspan.Span {
 	return keyspan.Merge(spans)
 }
 
-// isShardBusy reports whether a run of request's shard is in progress. A shard writes one at a time, so that the keys which are
-// due again do not take the rate from those that have waited longer.
-func (planner *basePlanner) isShardBusy(request *backuppb.WorkRequest) bool {
-	span := planner.writer.Routes.FindSegment(request.WriteBase.Span.Start).Span
-	return slices.ContainsFunc(planner.work.active, func(item *workItem) bool { return span.ContainsKey(item.request.WriteBase.Span.Start) })
+// findShardStart makes a shard write one run at a time, so that the keys which are due again do not take the rate from those that have waited longer.
+func (planner *basePlanner) findShardStart(request *backuppb.WorkRequest) []byte {
+	return planner.writer.Routes.FindSegment(request.WriteBase.Span.Start).Span.Start
 }
 
 // divideSpan returns the parts of span whose keys have the same shard and the same holds, in key order.

@@ -14,6 +14,10 @@ import (
 // maxNodeWorkCount is the number of requests that a dispatcher has in progress on one node.
 const maxNodeWorkCount = 4
 
+// After a pass over the requests, a dispatcher rests for restTime per whole itemsPerRest that it has visited, or about ten times as long.
+// A pass for each response would block the loop of a large cluster.
+const itemsPerRest, restTime = 1024, 20 * time.Millisecond
+
 var workMethod = rpc.NewMethod[backuppb.WorkRequest, backuppb.WorkResponse](150).AsBulk()
 
 // workItem is a request that has not succeeded.
@@ -29,12 +33,13 @@ type workItem struct {
 type dispatcher struct {
 	service       *Service
 	queue, active []*workItem
+	listNodes     func() []identity.NodeID
 	// listCandidates returns the nodes that should serve request. If it is nil or returns none, all can.
 	listCandidates func(request *backuppb.WorkRequest) []identity.NodeID
 	// mayForward lets any node repeat a failed request, because only this node may be cut off from the candidates.
 	mayForward bool
-	// mustWait, unless it is nil, reports whether request stays in the queue until an active one has ended.
-	mustWait func(request *backuppb.WorkRequest) bool
+	// findShardStart, unless it is nil, returns the start key of request's shard. Each shard then has one request in progress at a time.
+	findShardStart func(request *backuppb.WorkRequest) []byte
 	// prepareAttempt, unless it is nil, replaces a request before each attempt.
 	prepareAttempt func(*backuppb.WorkRequest) *backuppb.WorkRequest
 	// onSuccess returns the request that continues the work, or nil.
@@ -42,13 +47,13 @@ type dispatcher struct {
 
 	nodeLoads map[identity.NodeID]int
 	// progressTime is the monotonic time of the start or the last success.
-	progressTime time.Duration
-	isCancelled  bool
+	progressTime           time.Duration
+	isCancelled, isResting bool
 }
 
 func (service *Service) newDispatcher() *dispatcher {
 	return &dispatcher{
-		service: service, nodeLoads: map[identity.NodeID]int{}, progressTime: service.Loop.GetMonotonicTime(),
+		service: service, listNodes: service.listActiveNodes, nodeLoads: map[identity.NodeID]int{}, progressTime: service.Loop.GetMonotonicTime(),
 		onSuccess: func(*backuppb.WorkRequest, *backuppb.WorkResponse) *backuppb.WorkRequest { return nil },
 	}
 }
@@ -85,31 +90,59 @@ func (dispatcher *dispatcher) findStall() error {
 
 // sendRequests starts what it can among the first requests. The owner also calls it periodically, because candidates change.
 func (dispatcher *dispatcher) sendRequests() {
-	if len(dispatcher.queue) == 0 || dispatcher.isCancelled {
+	if len(dispatcher.queue) == 0 || dispatcher.isCancelled || dispatcher.isResting {
 		return
 	}
-	nodes, loads := dispatcher.service.listActiveNodes(), dispatcher.nodeLoads
-	for index, limit := 0, 16*len(nodes); index < min(len(dispatcher.queue), limit); index++ {
-		item, candidates := dispatcher.queue[index], []identity.NodeID(nil)
-		if dispatcher.mustWait != nil && dispatcher.mustWait(item.request) {
-			limit++
-			continue
-		}
-		if dispatcher.listCandidates != nil && (item.err == nil || !dispatcher.mayForward) {
-			candidates = dispatcher.listCandidates(item.request)
-		}
-		if len(candidates) == 0 {
-			candidates = nodes
-		}
-		node := slices.MinFunc(candidates, func(left, right identity.NodeID) int { return cmp.Compare(loads[left], loads[right]) })
-		if loads[node] < maxNodeWorkCount {
-			copy(dispatcher.queue[1:], dispatcher.queue[:index])
-			dispatcher.queue, index = dispatcher.queue[1:], index-1
+	busyShards := map[string]bool{}
+	for _, item := range dispatcher.active {
+		busyShards[dispatcher.findShard(item)] = true
+	}
+	nodes := dispatcher.listNodes()
+	var skipped []*workItem
+	visitedCount := 0
+	for limit := 16 * len(nodes); visitedCount < len(dispatcher.queue) && len(skipped) < limit; {
+		item := dispatcher.queue[visitedCount]
+		visitedCount++
+		shard := dispatcher.findShard(item)
+		if shard != "" && busyShards[shard] {
+			skipped, limit = append(skipped, item), limit+1
+		} else if node, candidateCount := dispatcher.selectNode(item, nodes); dispatcher.nodeLoads[node] < maxNodeWorkCount {
+			busyShards[shard] = true
 			dispatcher.sendRequest(node, item)
-		} else if len(candidates) == len(nodes) {
-			return
+		} else if skipped = append(skipped, item); candidateCount == len(nodes) {
+			break
 		}
 	}
+	dispatcher.queue = dispatcher.queue[visitedCount-len(skipped):]
+	copy(dispatcher.queue, skipped)
+	if restCount := (visitedCount + len(dispatcher.active)) / itemsPerRest; restCount > 0 {
+		dispatcher.isResting = true
+		dispatcher.service.Loop.Schedule(time.Duration(restCount)*restTime, func() {
+			dispatcher.isResting = false
+			dispatcher.sendRequests()
+		})
+	}
+}
+
+// findShard returns a text that identifies the shard of item, or an empty one if a shard may have several requests in progress.
+func (dispatcher *dispatcher) findShard(item *workItem) string {
+	if dispatcher.findShardStart == nil {
+		return ""
+	}
+	return "/" + string(dispatcher.findShardStart(item.request))
+}
+
+// selectNode returns the least busy candidate for item. nodes are all active ones.
+func (dispatcher *dispatcher) selectNode(item *workItem, nodes []identity.NodeID) (node identity.NodeID, candidateCount int) {
+	var candidates []identity.NodeID
+	if dispatcher.listCandidates != nil && (item.err == nil || !dispatcher.mayForward) {
+		candidates = dispatcher.listCandidates(item.request)
+	}
+	if len(candidates) == 0 {
+		candidates = nodes
+	}
+	loads := dispatcher.nodeLoads
+	return slices.MinFunc(candidates, func(left, right identity.NodeID) int { return cmp.Compare(loads[left], loads[right]) }), len(candidates)
 }
 
 func (dispatcher *dispatcher) sendRequest(node identity.NodeID, item *workItem) {
