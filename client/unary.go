@@ -50,7 +50,7 @@ func callAddress[Response any](ctx context.Context, client *Client, addresses []
 			defer release()
 			channels = append(channels, channel)
 			go func() {
-				waitForHandshake(ctx, channel)
+				recipient.WaitForHandshake(ctx, channel)
 				finishedIndexes <- index
 			}()
 		}
@@ -65,14 +65,6 @@ func callAddress[Response any](ctx context.Context, client *Client, addresses []
 	response, err = invoke(recipient.Identity{ClusterID: client.getAncestry(bound).GetClusterID()}.Attach(ctx), channels[addressIndex])
 	client.reportMismatch(addresses[addressIndex], err)
 	return response, addressIndex, err
-}
-
-// waitForHandshake returns once the first handshake of channel has succeeded or failed, or ctx has ended. A paused node completes none.
-func waitForHandshake(ctx context.Context, channel *grpc.ClientConn) {
-	channel.Connect()
-	for _, state := range [...]connectivity.State{connectivity.Idle, connectivity.Connecting} {
-		channel.WaitForStateChange(ctx, state)
-	}
 }
 
 // serviceMethod is a method expression of a generated client, such as pb.PurgesClient.

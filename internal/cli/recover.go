@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -55,6 +56,8 @@ const (
 	recoveryPollInterval = 100 * time.Millisecond
 	// recoveryAttemptCount is the number of calls after which a node with a closed port counts as missing.
 	recoveryAttemptCount = 4
+	// maxRecoveryCallCount bounds the memory of the reports in transfer.
+	maxRecoveryCallCount = 16
 )
 
 func newRecoverCommand(app *app) *cobra.Command {
@@ -114,13 +117,28 @@ func (app *app) runOperator(ctx context.Context, use func(*recovery.Operator) er
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	var sharedParts recovery.SharedParts
+	callSlots := make(chan struct{}, maxRecoveryCallCount)
+	operatorContext := ctx
 	callNode := func(ctx context.Context, address string, request *recovery.Request) (*recovery.Report, error) {
 		channel, err := recipient.NewChannel(address, tlsConfig, grpc.WithNoProxy())
 		if err != nil {
 			return nil, err
 		}
 		defer channel.Close()
-		return recoverypb.NewRecoveryClient(channel).Step(ctx, request, grpc.MaxCallRecvMsgSize(maxAdminResponseBytes))
+		// A silent node takes no slot, and the wait for one does not count against a node that has answered.
+		if recipient.WaitForHandshake(ctx, channel); channel.GetState() == connectivity.Ready {
+			callSlots <- struct{}{}
+			defer func() { <-callSlots }()
+			var cancel context.CancelFunc
+			ctx, cancel = app.newRequestContext(operatorContext)
+			defer cancel()
+		}
+		report, err := recoverypb.NewRecoveryClient(channel).Step(ctx, request, grpc.MaxCallRecvMsgSize(maxAdminResponseBytes))
+		if err == nil {
+			sharedParts.ShareParts(report)
+		}
+		return report, err
 	}
 	callWithRetries := func(address string, request *recovery.Request) *recovery.Report {
 		ctx, cancel := app.newRequestContext(ctx)

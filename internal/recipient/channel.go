@@ -2,12 +2,14 @@ package recipient
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"net"
 	"net/url"
 	"strings"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -40,4 +42,12 @@ func NewChannel(address string, tlsConfig *tls.Config, options ...grpc.DialOptio
 	options = append([]grpc.DialOption{grpc.WithTransportCredentials(NewCredentials(address, tlsConfig))}, options...)
 	options = append(options, grpc.WithChainUnaryInterceptor(pb.InterceptWithFence))
 	return grpc.NewClient("passthrough:///"+url.PathEscape(address), options...)
+}
+
+// WaitForHandshake returns once the first handshake of channel has succeeded or failed, or ctx has ended. A paused node completes none.
+func WaitForHandshake(ctx context.Context, channel *grpc.ClientConn) {
+	channel.Connect()
+	for _, state := range [...]connectivity.State{connectivity.Idle, connectivity.Connecting} {
+		channel.WaitForStateChange(ctx, state)
+	}
 }

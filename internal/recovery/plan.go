@@ -16,6 +16,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -46,6 +48,7 @@ func MakePlan(reports []*Report, successorID uint64, destroyedIDs ...identity.No
 	plan := &Plan{SuccessorId: successorID}
 	var logs []*Log
 	var known []*pb.ShardDescriptor
+	isKnown := map[*pb.ShardDescriptor]bool{} // See SharedParts.
 	for _, report := range reports {
 		// A node reports FirstClusterVersion or zero after an earlier recovery, and this release at least the baseline's.
 		if actual := report.ClusterVersion; actual > version.FirstClusterVersion && actual < version.BaselineClusterVersion {
@@ -59,7 +62,12 @@ func MakePlan(reports []*Report, successorID uint64, destroyedIDs ...identity.No
 		plan.Members = append(plan.Members,
 			&recoverypb.Member{NodeId: report.NodeId, FreezeToken: report.FreezeToken, Address: report.Address, HasLostData: report.HasLostData})
 		plan.NextNodeId, plan.NextShardId = max(plan.NextNodeId, report.NextNodeId, report.NodeId+1), max(plan.NextShardId, report.NextShardId)
-		logs, known = append(logs, report.Logs...), append(known, report.Routes...)
+		logs = append(logs, report.Logs...)
+		for _, descriptor := range report.Routes {
+			if !isKnown[descriptor] {
+				known, isKnown[descriptor] = append(known, descriptor), true
+			}
+		}
 	}
 	for _, log := range logs {
 		plan.StartTimestamp = max(plan.StartTimestamp, log.Contents.GetHighestTimestamp()+1)
@@ -160,15 +168,14 @@ func planKeySpace(plan *Plan, plansSystem bool, sources []*source, known []*pb.S
 	sources = slices.DeleteFunc(slices.Clone(sources), func(source *source) bool { return isSystem(source.plan.Shard) != plansSystem })
 	slices.SortStableFunc(sources, func(left, right *source) int { return cmp.Compare(right.generation, left.generation) })
 	var shards []*recoverypb.ShardPlan
-	gaps := []keyspan.Span{{}}
+	gaps := btree.NewBTreeG(func(left, right keyspan.Span) bool { return bytes.Compare(left.Start, right.Start) < 0 })
+	gaps.Set(keyspan.Span{})
 	for _, source := range sources {
-		// A shard cannot give up its start key.
-		inside, outside := divideSpans(gaps, source.plan.Shard.GetKeySpan())
-		if len(inside) > 0 && bytes.Equal(inside[0].Start, source.plan.Shard.Start) {
-			shards, gaps = append(shards, restrictShard(plan, source.plan, inside)...), outside
+		if inside := takeGaps(gaps, source.plan.Shard.GetKeySpan()); len(inside) > 0 {
+			shards = append(shards, restrictShard(plan, source.plan, inside)...)
 		}
 	}
-	for _, gap := range gaps {
+	for _, gap := range gaps.Items() {
 		for _, segment := range newest.GetSegments(gap) {
 			descriptor := segment.Route.GetShard()
 			isPlanned := slices.ContainsFunc(shards, func(planned *recoverypb.ShardPlan) bool { return planned.Shard.Id == descriptor.GetId() })
@@ -189,20 +196,34 @@ func planKeySpace(plan *Plan, plansSystem bool, sources []*source, known []*pb.S
 	return nil
 }
 
-// divideSpans returns the parts of spans inside and outside of divider, each in order.
-func divideSpans(spans []keyspan.Span, divider keyspan.Span) (inside, outside []keyspan.Span) {
-	complement := divider.ListKeysOutside()
-	for _, span := range spans {
-		if span.Overlaps(divider) {
-			inside = append(inside, span.Intersect(divider))
+// takeGaps removes the keys of span from gaps, and returns them in order. A shard cannot give up its start key, so it takes none without that.
+func takeGaps(gaps *btree.BTreeG[keyspan.Span], span keyspan.Span) (taken []keyspan.Span) {
+	var overlapping []keyspan.Span
+	gaps.Descend(span, func(first keyspan.Span) bool {
+		if first.ContainsKey(span.Start) {
+			overlapping = append(overlapping, first)
 		}
-		for _, other := range complement {
-			if span.Overlaps(other) {
-				outside = append(outside, span.Intersect(other))
+		return false
+	})
+	if len(overlapping) == 0 {
+		return nil
+	}
+	gaps.Ascend(span, func(gap keyspan.Span) bool {
+		if !gap.ContainsKey(span.Start) && gap.Overlaps(span) {
+			overlapping = append(overlapping, gap)
+		}
+		return gap.Overlaps(span)
+	})
+	for _, gap := range overlapping {
+		gaps.Delete(gap)
+		taken = append(taken, gap.Intersect(span))
+		for _, outside := range span.ListKeysOutside() {
+			if gap.Overlaps(outside) {
+				gaps.Set(gap.Intersect(outside))
 			}
 		}
 	}
-	return inside, outside
+	return taken
 }
 
 // restrictShard limits parent to spans, the first of which has its start key. Newer shards hold its other keys, because
