@@ -78,7 +78,7 @@ reports that its leader's utilization is 0.8 or more, and the leader may then an
 | Before | 6.3%; 1.9% | 311; 136 ms | 395; 166 ms |
 | After | 0.08%; 0.11% | 114; 128 ms | 136; 158 ms |
 
-One generator of the first run gave no report. The second binary also had the [forwarding pause](../experiments/forwarding-pause/README.md), which needs all voters of a shard to be down.
+One generator of the first run gave no report. The second binary also had the forwarding pause, which needs all voters of a shard to be down.
 
 ## 512 nodes with 100,000 shards
 
