@@ -26,12 +26,13 @@ import {
   type Row,
   Scan,
   type ScanOptions,
+  type SessionReadOptions,
   scanSpans,
 } from "./scan";
 import { Seals } from "./seals";
 import { decodeSpan, encodeKey, encodeSpan, type Key, type Span } from "./span";
 import type { Credentials } from "./tls";
-import { Writer } from "./writer";
+import { Sequencer, Writer } from "./writer";
 
 const MAX_MULTI_GET_KEY_COUNT = 1000;
 
@@ -82,8 +83,11 @@ export class Client {
   readonly retention: Retention;
   private readonly writer: Writer;
 
-  private constructor(private readonly connection: Connection) {
-    this.writer = new Writer(connection);
+  private constructor(
+    private readonly connection: Connection,
+    private readonly sequencer = new Sequencer(),
+  ) {
+    this.writer = new Writer(connection, sequencer);
     this.receipts = new Receipts(connection);
     this.holds = new Holds(connection, this.writer);
     this.seals = new Seals(connection, this.writer);
@@ -112,6 +116,23 @@ export class Client {
   /** The cluster to which new calls are bound. It changes when the client follows a successor. */
   get clusterId(): bigint {
     return this.connection.binding.clusterId;
+  }
+
+  /**
+   * Returns a client for one end user, which shares this one's connections and needs no closing. Its reads with usesSession return nothing
+   * older than what it has received, or what the sessions of tokens had. A token of another cluster throws PRECONDITION_FAILED.
+   */
+  startSession(...tokens: string[]): Client {
+    const connection = this.connection.startSession();
+    for (const token of tokens) {
+      connection.getSessionToken().mergeToken(token);
+    }
+    return new Client(connection, this.sequencer);
+  }
+
+  /** Returns what a result of startSession has received, for startSession in any process. It contains keys, unencrypted. */
+  getSessionToken(): string {
+    return this.connection.getSessionToken().encodeToken();
   }
 
   /** Ends the calls in progress, and releases the connections, which otherwise keep the process running. */
@@ -165,17 +186,18 @@ export class Client {
   }
 
   /** Returns the row of key, or undefined if it is absent. */
-  async get(key: Key, options: ReadOptions = {}): Promise<Row | undefined> {
-    checkOptions(options, "readTimestamp");
+  async get(key: Key, options: SessionReadOptions = {}): Promise<Row | undefined> {
+    checkOptions(options, "readTimestamp", "usesSession");
     const { binding } = this.connection;
     const request = { key: encodeKey("key", key), readTimestamp: encodeOptionalTimestamp("readTimestamp", options.readTimestamp) };
-    const { row, readTimestamp } = await this.connection.readMessage(methods.get, request, binding);
+    const session = checkFlag("usesSession", options.usesSession) ? this.connection.getSessionToken().createField(request) : undefined;
+    const { row, readTimestamp } = await this.connection.readMessage(methods.get, { ...request, session }, binding);
     binding.observeTimestamp(readTimestamp);
     return row;
   }
 
   /** Returns the counter at key, which is zero if the key is absent. */
-  async getCounter(key: Key, options: ReadOptions = {}): Promise<Counter> {
+  async getCounter(key: Key, options: SessionReadOptions = {}): Promise<Counter> {
     const row = await this.get(key, options);
     return row ? parseCounter(row.value) : { total: 0n, since: 0n };
   }

@@ -7,6 +7,7 @@ import { waitForFeedStarts } from "./feed-start";
 import * as kv from "./generated/api/tidemarkpb/kv";
 import { encodeMessage, type Method, methods } from "./methods";
 import { type Attempt, CLUSTER_MISMATCH, Failure, Retry, waitWithTimeout } from "./retry";
+import { SessionToken } from "./session";
 import type { Credentials } from "./tls";
 
 /** An earlier node would ignore fields of the requests. */
@@ -32,8 +33,10 @@ interface HedgeOptions {
 
 /** The channels to the endpoints of one cluster. Calls go to one endpoint until an attempt fails there, and return once it answers a probe. */
 export class Connection {
-  /** The binding of new calls. */
-  binding: Binding;
+  /** Only a result of startSession has it. */
+  readonly session: { binding: Binding; token: SessionToken } | undefined;
+  /** The results of startSession share it. */
+  private readonly current: { binding: Binding };
   private readonly endpoints: Endpoint[];
   private readonly preference: EndpointPreference;
   private readonly cutoffs: CutoffBatcher;
@@ -45,14 +48,32 @@ export class Connection {
     readonly timeoutMs: number,
     private readonly cutoffTimeoutMs: number,
   ) {
-    this.binding = new Binding([clusterId]);
+    this.current = { binding: new Binding([clusterId]) };
     this.endpoints = addresses.map((address) => new Endpoint(address, credentials));
     this.preference = new EndpointPreference(this.endpoints);
     this.cutoffs = new CutoffBatcher(this.hedgeCutoff.bind(this), cutoffTimeoutMs);
   }
 
+  /** The binding of new calls. */
+  get binding(): Binding {
+    return (this.session ?? this.current).binding;
+  }
+
+  /** Returns a view of this connection whose calls belong to a new session of the current cluster. */
+  startSession(): Connection {
+    const { binding } = this.current;
+    return Object.create(this, { session: { value: { binding, token: new SessionToken(binding.clusterId) } } });
+  }
+
+  getSessionToken(): SessionToken {
+    if (!this.session) {
+      throw createArgumentError("the client has no session; use the result of startSession");
+    }
+    return this.session.token;
+  }
+
   close(): void {
-    this.binding.endCause = new TidemarkError("CLOSED", "the client is closed");
+    this.current.binding.endCause = new TidemarkError("CLOSED", "the client is closed");
     for (const endpoint of this.endpoints) {
       endpoint.close();
     }
@@ -72,7 +93,7 @@ export class Connection {
       for (const endpoint of this.listEndpoints()) {
         const ancestry = ancestries.get(endpoint);
         if (ancestry && (!expectedId || ancestry.includes(expectedId)) && selectLatest(ancestry, candidates).length === ancestry.length) {
-          this.binding = new Binding(ancestry);
+          this.current.binding = new Binding(ancestry);
           this.preference.selectEndpoint(endpoint);
           return;
         }
@@ -145,10 +166,18 @@ export class Connection {
 
   /** Sends request until it has a response, or a failure that repeating it cannot change. It throws once retry or its binding ends. */
   async callMethod<Request, Response>(method: Method<Request, Response>, request: Request, retry: Retry): Promise<Response | Failure> {
-    const encoded = encodeMessage(method.requestType, request);
+    let encoded = encodeMessage(method.requestType, request);
     const { binding } = retry;
-    if (binding.feedStarts.size > 0 && !(await waitForFeedStarts(binding.feedStarts, method.path, request, retry.getRemainingMs()))) {
-      throw new TidemarkError("UNAVAILABLE", FEED_START_PENDING);
+    if (binding.feedStarts.size > 0) {
+      if (!(await waitForFeedStarts(binding.feedStarts, method.path, request, retry.getRemainingMs()))) {
+        throw new TidemarkError("UNAVAILABLE", FEED_START_PENDING);
+      }
+      const read = request as Partial<kv.GetRequest>;
+      if (read.session) {
+        // Those starts have raised the token.
+        read.session = this.getSessionToken().createField(read);
+        encoded = encodeMessage(method.requestType, request);
+      }
     }
     if (this.preference.claimProbe()) {
       void this.probeHomeEndpoint(binding);
@@ -173,6 +202,7 @@ export class Connection {
           if (binding.endCause?.code !== "CLOSED") {
             binding.checkCurrent();
           }
+          this.session?.token.observeResponse(request, outcome);
           return outcome;
         }
         const failure =
@@ -182,6 +212,7 @@ export class Connection {
         retry.recordFailure(failure);
         if (failure.code === "PRECONDITION_FAILED") {
           binding.observeTimestamp(failure.details.timestamp ?? 0n);
+          this.session?.token.observeResponse(request, failure);
         }
         await this.checkForSuccessor(binding, endpoint, failure, retry.getRemainingMs());
         if (failure.isFinal || failure.needsNewRequest) {
@@ -280,7 +311,7 @@ export class Connection {
         binding.checkCurrent();
         const message = `a recovery has replaced the cluster: cluster ${getClusterId(latest)} is the successor of cluster ${binding.clusterId}`;
         binding.endCause = new TidemarkError("CLUSTER_REPLACED", message);
-        this.binding = new Binding(latest);
+        this.current.binding = new Binding(latest);
       }
     } catch (error) {
       if (!hasErrorCode(error, "TWO_SUCCESSORS")) {

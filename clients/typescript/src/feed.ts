@@ -69,6 +69,7 @@ export async function* readEvents(
       }
       mismatchDeadline = Infinity;
       binding.observeTimestamp(response.resolvedTimestamp);
+      connection.session?.token.observeFeed(request, response);
       for (const change of response.changes) {
         binding.observeTimestamp(change.timestamp);
         yield decodeChange(change);

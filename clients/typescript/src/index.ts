@@ -8,7 +8,7 @@ export { ErasureDelayReason, LedgerState, PurgeState } from "./generated/api/tid
 export type { Hold, Holds } from "./holds";
 export type { Receipt, Receipts } from "./receipts";
 export type { Retention, RetentionOptions, RetentionPolicy } from "./retention";
-export type { MultiGetOptions, MultiScanOptions, Page, ReadOptions, Row, ScanOptions } from "./scan";
+export type { MultiGetOptions, MultiScanOptions, Page, ReadOptions, Row, ScanOptions, SessionReadOptions } from "./scan";
 export type { Seal, Seals } from "./seals";
 export { type Key, Span } from "./span";
 export { type Credentials, loadCredentials } from "./tls";

@@ -30,14 +30,16 @@ export class Failure {
     readonly code: FailureCode,
     readonly message: string,
     readonly details: ErrorDetails = {},
+    /** That of a failed precondition. */
+    readonly readTimestamp = 0n,
   ) {}
 
-  static fromMessage({ code, message, timestamp, preconditionIndex, addPosition }: kv.Error): Failure {
+  static fromMessage({ code, message, timestamp, preconditionIndex, addPosition, readTimestamp }: kv.Error): Failure {
     const details: ErrorDetails = timestamp ? { timestamp } : {};
     if (code === "ERROR_CODE_PRECONDITION_FAILED") {
       Object.assign(details, addPosition ? { addIndex: addPosition - 1 } : { preconditionIndex });
     }
-    return new Failure(code.replace("ERROR_CODE_", "") as FailureCode, message, details);
+    return new Failure(code.replace("ERROR_CODE_", "") as FailureCode, message, details, readTimestamp);
   }
 
   get isFinal(): boolean {

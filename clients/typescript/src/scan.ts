@@ -4,6 +4,7 @@ import type { Connection } from "./connection";
 import { createArgumentError } from "./errors";
 import type * as kv from "./generated/api/tidemarkpb/kv";
 import { methods } from "./methods";
+import type { SessionToken } from "./session";
 import { decodeSpan, encodeSpan, type Span } from "./span";
 
 export const DEFAULT_PAGE_ROW_COUNT = 1000;
@@ -31,6 +32,11 @@ export interface ReadOptions {
   readTimestamp?: Timestamp | undefined;
 }
 
+export interface SessionReadOptions extends ReadOptions {
+  /** On a result of startSession: one round trip to any replica, which may lack other sessions' recent writes and purges. */
+  usesSession?: boolean | undefined;
+}
+
 interface StrictReadOptions extends ReadOptions {
   /** A latest read of several shards returns the rows of one instant, and times out if they keep changing. */
   strict?: boolean | undefined;
@@ -48,7 +54,7 @@ export interface MultiScanOptions extends MultiReadOptions, Pick<ScanOptions, "r
   limit: number;
 }
 
-export interface ScanOptions extends StrictReadOptions {
+export interface ScanOptions extends StrictReadOptions, SessionReadOptions {
   /** The most rows to return. */
   limit?: number | undefined;
   reverse?: boolean | undefined;
@@ -87,14 +93,17 @@ export class Scan {
   private readonly binding: Binding;
   private readonly request: Partial<kv.ScanRequest>;
   private remainingCount: number;
+  /** Only the first request has the session. */
+  private token: SessionToken | undefined;
 
   constructor(
     private readonly connection: Connection,
     span: Span,
     options: ScanOptions,
   ) {
-    checkOptions(options, "readTimestamp", "strict", "limit", "reverse", "keysOnly", "writtenAfter");
+    checkOptions(options, "readTimestamp", "strict", "limit", "reverse", "keysOnly", "writtenAfter", "usesSession");
     this.binding = connection.binding;
+    this.token = checkFlag("usesSession", options.usesSession) ? connection.getSessionToken() : undefined;
     this.remainingCount = options.limit === undefined ? Infinity : checkCount("limit", options.limit, 2 ** 32 - 1);
     this.request = {
       span: encodeSpan(span),
@@ -144,6 +153,7 @@ export class Scan {
   }
 
   private async readResponse(fields: Partial<kv.ScanRequest>): Promise<kv.ScanResponse> {
+    [this.request.session, this.token] = [this.token?.createField(this.request), undefined];
     const response = await this.connection.readMessage(methods.scan, Object.assign(this.request, fields), this.binding);
     this.binding.observeTimestamp(response.readTimestamp);
     this.request.span = response.remainingSpan;

@@ -19,14 +19,32 @@ export function createRequestId(clientId = generateId(), sequence = 1): kv.Reque
   return { clientId, sequence: BigInt(sequence), timestamp: BigInt(Date.now()) * 1_000_000n, unboundClientId: 0n };
 }
 
-/** Applies writes and fenced changes at most once, by the protocols of docs/api.md. */
-export class Writer {
+/** Issues the request IDs of a client and its sessions. */
+export class Sequencer {
   private readonly clientId = generateId();
   private lastSequence = 0;
   private lowestUnansweredSequence = 1;
   private readonly unansweredSequences = new Set<number>();
 
-  constructor(private readonly connection: Connection) {}
+  /** Gives request a new ID, whose result the cluster keeps until the returned function is called. */
+  assignId(request: kv.WriteRequest): () => void {
+    const sequence = ++this.lastSequence;
+    this.unansweredSequences.add(sequence);
+    while (!this.unansweredSequences.has(this.lowestUnansweredSequence)) {
+      this.lowestUnansweredSequence++;
+    }
+    request.id = createRequestId(this.clientId, sequence);
+    request.lowestUnansweredSequence = BigInt(this.lowestUnansweredSequence);
+    return () => this.unansweredSequences.delete(sequence);
+  }
+}
+
+/** Applies writes and fenced changes at most once, by the protocols of docs/api.md. */
+export class Writer {
+  constructor(
+    private readonly connection: Connection,
+    private readonly sequencer: Sequencer,
+  ) {}
 
   /** Modifies request. startTime is the performance.now() at which the caller's call began. */
   async writeBatch(request: kv.WriteRequest, startTime: number): Promise<kv.WriteResponse> {
@@ -151,15 +169,9 @@ export class Writer {
       if (request.purge?.seal) {
         request.purge.fence = await this.fetchFence(request.rangeDeletes, retry);
       }
-      const sequence = ++this.lastSequence;
-      this.unansweredSequences.add(sequence);
-      while (!this.unansweredSequences.has(this.lowestUnansweredSequence)) {
-        this.lowestUnansweredSequence++;
-      }
-      request.id = createRequestId(this.clientId, sequence);
-      request.lowestUnansweredSequence = BigInt(this.lowestUnansweredSequence);
+      const releaseId = this.sequencer.assignId(request);
       request.afterTimestamp = retry.binding.highestTimestamp;
-      const outcome = await this.sendRequest(methods.write, request, retry).finally(() => this.unansweredSequences.delete(sequence));
+      const outcome = await this.sendRequest(methods.write, request, retry).finally(releaseId);
       if (!(outcome instanceof Failure)) {
         retry.binding.observeTimestamp(outcome.commitTimestamp);
         return outcome;

@@ -37,6 +37,7 @@ from tidemark._feed_start import FeedStart
 from tidemark._retention import RetentionPolicy, create_retention_request, decode_policy, encode_keep
 from tidemark._retry import AttemptError, HoldChange, Retry, Sequencer, SpanChange
 from tidemark._seals import Seal, join_seals
+from tidemark._session import SessionToken
 from tidemark._types import (
     Counter,
     Key,
@@ -91,7 +92,9 @@ class Client:
         self._timeout = check_seconds("timeout", timeout, 600)
         self._cutoff_timeout = min(check_seconds("cutoff_timeout", cutoff_timeout, 60), timeout)
         self._sequencer = Sequencer()
-        # Only a result of _bind_call has these. _queue_time is when the next request began to wait for a thread.
+        # A result of start_session has a token and _call_binding.
+        self._token: SessionToken | None = None
+        # A result of _bind_call has these. _queue_time is when the next request began to wait for a thread.
         self._call_binding: Binding | None = None
         self._queue_time: float | None = None
         # The starts that were unfinished at _queue_time.
@@ -122,10 +125,35 @@ class Client:
         """The cluster to which new calls are bound. It changes when the client follows a successor."""
         return self._connection.binding.cluster_id
 
+    def start_session(self, *tokens: str) -> Self:
+        """Return a client for one end user, which shares this one's connections and needs no closing.
+
+        Its reads with uses_session take one round trip to any replica. They return nothing older than what it has received, or what
+        the sessions of tokens had, but may lack others' recent writes and purges. Another cluster's token raises PreconditionFailedError.
+        """
+        session = copy.copy(self)
+        session._call_binding = self._connection.binding
+        session._token = SessionToken(session._call_binding.cluster_id)
+        for token in tokens:
+            session._token.merge_token(check_type("token", token, str))
+        return session
+
+    def get_session_token(self) -> str:
+        """Return what a result of start_session has received, for start_session in any process. It contains keys, unencrypted."""
+        return self._require_token().encode_token()
+
+    def _require_token(self) -> SessionToken:
+        if self._token is None:
+            raise InvalidArgumentError("the client has no session; use the result of start_session")
+        return self._token
+
+    def _create_session_field(self, uses_session: bool, start: bytes, end: bytes) -> kv_pb2.SessionRead | None:
+        return self._require_token().create_field(start, end) if check_type("uses_session", uses_session, bool) else None
+
     def _bind_call(self) -> Self:
         """Return a client for one call, which belongs to the current cluster however late it runs."""
         bound = copy.copy(self)
-        bound._call_binding = self._connection.binding
+        bound._call_binding = self._get_binding()
         return bound
 
     def _get_binding(self) -> Binding:
@@ -134,7 +162,7 @@ class Client:
     def _create_retry(self, binding: Binding | None = None) -> Retry:
         queue_time, self._queue_time = self._queue_time, None
         timeout = self._timeout - (0 if queue_time is None else time.monotonic() - queue_time)
-        return Retry(timeout, binding or self._get_binding(), self._feed_starts)
+        return Retry(timeout, binding or self._get_binding(), self._feed_starts, self._token)
 
     def put(self, key: Key, value: bytes) -> WriteResult:
         """Store value under key."""
@@ -224,15 +252,20 @@ class Client:
     def _fetch_cutoff(self, spans: Iterable[Span], start_time: float) -> int:
         return self._connection.fetch_cutoff([encode_span(span) for span in spans], start_time, self._cutoff_timeout, self._get_binding())
 
-    def get(self, key: Key, *, read_timestamp: int | datetime | None = None) -> Row | None:
+    def get(self, key: Key, *, read_timestamp: int | datetime | None = None, uses_session: bool = False) -> Row | None:
         """Return the row of key, or None if it is absent. By default the read sees every write acknowledged earlier."""
-        request = kv_pb2.GetRequest(key=encode_key("key", key), read_timestamp=_encode_optional_timestamp("read_timestamp", read_timestamp))
+        encoded_key = encode_key("key", key)
+        request = kv_pb2.GetRequest(
+            key=encoded_key,
+            read_timestamp=_encode_optional_timestamp("read_timestamp", read_timestamp),
+            session=self._create_session_field(uses_session, encoded_key, encoded_key + b"\x00"),
+        )
         response = self._read_message("KeyValue/Get", request, kv_pb2.GetResponse)
         return Row(response.row.key, response.row.value, response.row.timestamp) if response.HasField("row") else None
 
-    def get_counter(self, key: Key, *, read_timestamp: int | datetime | None = None) -> Counter:
+    def get_counter(self, key: Key, *, read_timestamp: int | datetime | None = None, uses_session: bool = False) -> Counter:
         """Like get, for a key that adds have written."""
-        row = self.get(key, read_timestamp=read_timestamp)
+        row = self.get(key, read_timestamp=read_timestamp, uses_session=uses_session)
         return Counter() if row is None else Counter.from_value(row.value)
 
     def multi_get(
@@ -312,13 +345,21 @@ class Client:
         keys_only: bool = False,
         read_timestamp: int | datetime | None = None,
         strict: bool = False,
+        uses_session: bool = False,
     ) -> Page:
         """Return up to limit rows of span. A page also ends at about 1 MiB. With keys_only, the values are empty.
 
         With strict, a latest read of several shards returns the rows of one instant, and times out if they keep changing.
         """
         return self._scan_page(
-            self._get_binding(), span, limit=limit, reverse=reverse, keys_only=keys_only, read_timestamp=read_timestamp, strict=strict
+            self._get_binding(),
+            span,
+            limit=limit,
+            reverse=reverse,
+            keys_only=keys_only,
+            read_timestamp=read_timestamp,
+            strict=strict,
+            uses_session=uses_session,
         )
 
     def _scan_page(
@@ -331,9 +372,12 @@ class Client:
         keys_only: bool,
         read_timestamp: int | datetime | None,
         strict: bool,
+        uses_session: bool,
     ) -> Page:
+        encoded_span = encode_span(span)
         request = kv_pb2.ScanRequest(
-            span=encode_span(span),
+            span=encoded_span,
+            session=self._create_session_field(uses_session, encoded_span.start, encoded_span.end),
             limit=check_positive_integer("limit", limit, 32),
             reverse=check_type("reverse", reverse, bool),
             keys_only=check_type("keys_only", keys_only, bool),
@@ -353,6 +397,7 @@ class Client:
                 return Page(rows, response.read_timestamp, decode_span(response.remaining_span))
             request.span.CopyFrom(response.remaining_span)
             request.limit, request.read_timestamp = limit - len(rows), response.read_timestamp
+            request.ClearField("session")
 
     def scan(
         self,
@@ -363,13 +408,21 @@ class Client:
         keys_only: bool = False,
         read_timestamp: int | datetime | None = None,
         strict: bool = False,
+        uses_session: bool = False,
     ) -> Iterator[Row]:
         """Iterate over span, or its first limit rows, at one timestamp. The first page is read before this returns."""
-        pages = self._read_pages(span, limit, reverse, keys_only, read_timestamp, strict)
+        pages = self._read_pages(span, limit, reverse, keys_only, read_timestamp, strict, uses_session)
         return chain(next(pages), chain.from_iterable(pages))
 
     def _read_pages(
-        self, span: Span, limit: int | None, reverse: bool, keys_only: bool, read_timestamp: int | datetime | None, strict: bool
+        self,
+        span: Span,
+        limit: int | None,
+        reverse: bool,
+        keys_only: bool,
+        read_timestamp: int | datetime | None,
+        strict: bool,
+        uses_session: bool,
     ) -> Iterator[list[Row]]:
         remaining_count = 2**64 if limit is None else check_positive_integer("limit", limit, 64)
         binding = self._get_binding()
@@ -382,12 +435,13 @@ class Client:
                 keys_only=keys_only,
                 read_timestamp=read_timestamp,
                 strict=strict,
+                uses_session=uses_session,
             )
             yield page.rows
             remaining_count -= len(page.rows)
             if page.remaining_span is None or remaining_count == 0:
                 return
-            span, read_timestamp = page.remaining_span, page.read_timestamp
+            span, read_timestamp, uses_session = page.remaining_span, page.read_timestamp, False
 
     def watch(
         self,
@@ -416,7 +470,7 @@ class Client:
             from_timestamp=_encode_optional_timestamp("from_timestamp", from_timestamp),
             until_timestamp=_encode_optional_timestamp("until_timestamp", until_timestamp),
         )
-        return read_events(self._connection, request, self._timeout, binding)
+        return read_events(self._connection, request, self._timeout, binding, self._token)
 
     def list_partitions(self, span: Span, count: int) -> list[Span]:
         """Divide span into at most count subspans of similar load, for one feed each."""
@@ -470,7 +524,7 @@ class Client:
                 raise TimeoutError(f"purge {purge_id} is not reported erased after {timeout} s")
             with suppress(UnavailableError, OverloadedError):
                 purge = self._connection.call_method(
-                    "Purges/GetPurge", request, purges_pb2.Purge, Retry(min(self._timeout, remaining), binding)
+                    "Purges/GetPurge", request, purges_pb2.Purge, Retry(min(self._timeout, remaining), binding, token=self._token)
                 )
                 if purge.ledger_state == purges_pb2.LEDGER_STATE_FENCED:
                     raise PreconditionFailedError(f"purge {purge_id} may not apply to the backups, which another cluster has taken over")

@@ -224,6 +224,8 @@ class Connection:
                         self._preference.select_endpoint(index)
                     result = response_type.FromString(response)
                     retry.binding.observe_response(result)
+                    if retry.token is not None:
+                        retry.token.observe_response(request, result)
                     return result
                 failure = _decode_failure(endpoint, None)
             if time.monotonic() - start_time >= 0.9 * timeout:  # gRPC measures its deadline on another clock.
@@ -234,6 +236,8 @@ class Connection:
             self._check_for_successor(retry.binding, index, failure, retry.get_remaining_seconds())
             if failure.code == kv_pb2.ERROR_CODE_PRECONDITION_FAILED:
                 retry.binding.observe_timestamp(failure.timestamp)
+                if retry.token is not None:
+                    retry.token.observe_request(request, failure.read_timestamp)
             is_expired = failure.code == kv_pb2.ERROR_CODE_REQUEST_EXPIRED
             # Any retryable failure of a change of a span may follow its commit.
             may_have_applied = retry.has_retryable_failure if isinstance(request, SpanChange) else retry.may_have_applied

@@ -12,6 +12,7 @@ from tidemark._binding import Binding
 from tidemark._connection import Connection
 from tidemark._errors import ClusterReplacedError, TidemarkError
 from tidemark._retry import CLUSTER_MISMATCH, AttemptError, Retry
+from tidemark._session import SessionToken
 from tidemark._types import Span, decode_span
 from tidemark.proto import feed_pb2, kv_pb2
 
@@ -66,7 +67,7 @@ def _decode_change(change: feed_pb2.Change) -> Event:
 
 
 def read_events(
-    connection: Connection, request: feed_pb2.WatchRequest, timeout: float, binding: Binding
+    connection: Connection, request: feed_pb2.WatchRequest, timeout: float, binding: Binding, token: SessionToken | None
 ) -> Generator[list[Event], None, None]:
     """Yield the events of each response, and none after each failure. This advances request.
 
@@ -88,6 +89,8 @@ def read_events(
                         retry = Retry(math.inf, binding)
                         events.append(ResolvedEvent(resolved, response.cluster_id))
                     binding.observe_timestamp(max((event.timestamp for event in events), default=0))
+                    if token is not None:
+                        token.observe_response(request, response)
                     yield events
                     response_time = time.monotonic()
         except AttemptError as failure:

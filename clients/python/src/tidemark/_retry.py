@@ -11,6 +11,7 @@ from contextlib import contextmanager
 from tidemark import _errors
 from tidemark._binding import Binding
 from tidemark._feed_start import FeedStart
+from tidemark._session import SessionToken
 from tidemark.proto import kv_pb2, purges_pb2, retention_pb2
 
 # The fenced changes. Those of a span also have a request ID.
@@ -46,10 +47,12 @@ class AttemptError(Exception):
         self.timestamp = timestamp
         self.is_final = code in _FINAL_ERRORS
         self.precondition_index: int | None = None
+        self.read_timestamp = 0
 
     @classmethod
     def from_message(cls, message: kv_pb2.Error) -> "AttemptError":
         failure = cls(message.code, message.message, message.timestamp)
+        failure.read_timestamp = message.read_timestamp
         if message.code == kv_pb2.ERROR_CODE_PRECONDITION_FAILED and not message.add_position:
             failure.precondition_index = message.precondition_index
         return failure
@@ -64,8 +67,8 @@ class AttemptError(Exception):
 class Retry:
     """The retry state of one call."""
 
-    def __init__(self, timeout: float, binding: Binding, feed_starts: Sequence[FeedStart] = ()) -> None:
-        self.binding, self.feed_starts = binding, feed_starts
+    def __init__(self, timeout: float, binding: Binding, feed_starts: Sequence[FeedStart] = (), token: SessionToken | None = None) -> None:
+        self.binding, self.feed_starts, self.token = binding, feed_starts, token
         self.may_have_applied = False
         self.has_retryable_failure = False
         # Set after a failure that can follow the claim of a purge's name.

@@ -1,4 +1,4 @@
-"""The client stream, which serves frequent reads and writes for a fraction of gRPC's CPU time. docs/internals/formats/client-stream.md has it."""
+"""The client stream (docs/internals/formats/client-stream.md) serves frequent reads and writes for a fraction of gRPC's CPU time."""
 
 import socket
 import threading

@@ -76,6 +76,16 @@ class Client:
         """See tidemark.Client.cluster_id."""
         return self._client.cluster_id
 
+    def start_session(self, *tokens: str) -> Self:
+        """See tidemark.Client.start_session."""
+        session = copy.copy(self)
+        session._client = self._client.start_session(*tokens)
+        return session
+
+    def get_session_token(self) -> str:
+        """See tidemark.Client.get_session_token."""
+        return self._client.get_session_token()
+
     put = _convert_method(SynchronousClient.put)
     delete = _convert_method(SynchronousClient.delete)
     add = _convert_method(SynchronousClient.add)
@@ -185,12 +195,13 @@ class Client:
         keys_only: bool = False,
         read_timestamp: int | datetime | None = None,
         strict: bool = False,
+        uses_session: bool = False,
     ) -> AsyncGenerator[Row, None]:
         """Iterate over span, or its first limit rows, at one timestamp."""
         bound = self._client._bind_call()
 
         def read_first_page() -> tuple[list[Row] | None, Iterator[list[Row]]]:
-            pages = bound._read_pages(span, limit, reverse, keys_only, read_timestamp, strict)
+            pages = bound._read_pages(span, limit, reverse, keys_only, read_timestamp, strict, uses_session)
             return next(pages), pages
 
         rows, pages = await self._run_call(read_first_page, bound)
