@@ -97,6 +97,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 
 - [One request for many spans](multi-scan.md)
 - [Rejected: a linearizable read in one round trip](quorum-reads.md)
+- [Session reads](session-reads.md)
 - [Who serves a latest read](latest-reads.md)
 - [Confirming leadership per node, and reading on the loop](per-node-confirmation.md)
 - [Reads that wait for prepared writes](reads-and-prepared-writes.md)

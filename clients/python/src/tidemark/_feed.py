@@ -67,7 +67,7 @@ def _decode_change(change: feed_pb2.Change) -> Event:
 
 
 def read_events(
-    connection: Connection, request: feed_pb2.WatchRequest, timeout: float, binding: Binding, token: SessionToken | None
+    connection: Connection, request: feed_pb2.WatchRequest, timeout: float, binding: Binding, token: SessionToken | None = None
 ) -> Generator[list[Event], None, None]:
     """Yield the events of each response, and none after each failure. This advances request.
 
