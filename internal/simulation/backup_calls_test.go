@@ -29,7 +29,7 @@ func (scenario *scenario) newRestoreOracle(model *backupModel, restored uint64) 
 		}
 	}
 	for _, receipt := range model.receipts {
-		if !slices.ContainsFunc(oracle.laterPurges, func(purge *pb.Purge) bool { return purge.Id == "" && isSamePurge(purge, receipt) }) {
+		if !slices.ContainsFunc(oracle.laterPurges, func(purge *pb.Purge) bool { return isSamePurge(purge, receipt) }) {
 			oracle.laterPurges = append(oracle.laterPurges, receipt.ToPurge())
 		}
 	}
@@ -41,9 +41,11 @@ func (scenario *scenario) newRestoreOracle(model *backupModel, restored uint64) 
 	return oracle
 }
 
-// isSamePurge also compares a key, because two shards can commit at one timestamp.
+// isSamePurge also compares the keys, because two purges can commit at one timestamp.
 func isSamePurge(purge *pb.Purge, receipt *shardpb.Receipt) bool {
-	return purge.CommitTimestamp == receipt.CommitTimestamp && purge.OverlapsSpan(receipt.ToPurge().ListCoveredSpans()[0].GetKeySpan())
+	isSameSpan := func(left, right *pb.Span) bool { return left.GetKeySpan().Equal(right.GetKeySpan()) }
+	return purge.CommitTimestamp == receipt.CommitTimestamp && (len(purge.Spans) == 0 || purge.Cutoff == receipt.Cutoff) &&
+		slices.EqualFunc(shardpb.MergeSpans(purge.ListCoveredSpans()), shardpb.MergeSpans(receipt.ToPurge().ListCoveredSpans()), isSameSpan)
 }
 
 // findCutoff returns the highest origin of a row of key that one of purges removes.
