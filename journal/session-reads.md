@@ -37,6 +37,7 @@ timestamp is at least the token's, and the token is at least everything that the
 
 - **A failed precondition reveals a purge.** An edit fails because its message is gone, and the error had no timestamp for an absent key. It now has `read_timestamp`.
   A node of 0.13.0 sends none, so followers answer only from cluster version 7. Nothing else needs that gate: an old node ignores the field, and makes a latest read.
+  The stored result of a retried purge [still lacked it](bugs/stored-precondition-lacks-read-timestamp.md).
 - **The role `admin` must lack the permission.** Otherwise every removal of an administrator would need every node.
 - **A follower waited for its 50 ms tick** after a write that crosses shards. It asked its leader once, before the resolution had arrived there, and the leader
   announced no later commit. A scripted test measured 51 ms. The leader now announces the resolutions that follow such a request, and the test requires 25 ms.
@@ -57,6 +58,14 @@ The first takes the order of timestamps across splits and merges as given, and h
 
 The checker derives what a session has received from its calls' results, and never sees a token. In `workload run` it skips a session read that is over 9 s old, like any read
 below its pruned history. Every ordinary seed makes about ten session reads, mostly right after a result, on a random replica, with tokens of 1 to 8 segments.
+
+| Injected bug | Failing seeds of 400 |
+|---|---|
+| A replica ignores the token | 163 |
+| Coarsening lowers timestamps | 134 |
+| A read, a failed precondition, a feed event or a receipt raises no token | 20, 12, 7 and 1 |
+| A revocation asks no node | 3 |
+| A receipt raises the token to its cutoff | 0. Most replicas have a purge before its receipt is stored. The model and the clients' tests cover it. |
 
 ## Interactions
 

@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -58,6 +60,19 @@ func (replica *Replica) IsReadyForSessionRead(minTimestamp hlc.Timestamp) bool {
 	state := replica.state
 	return version.SessionReads.IsEnabled(state.ClusterVersion) && state.HighestTimestamp >= minTimestamp &&
 		replica.rejoin.IsCurrent() && replica.reads.isRecent()
+}
+
+// AddReadTimestamp returns the failure of a write that this replica has decided, which may be nil, with the timestamp
+// to which it raises a session. A failed precondition can reveal a purge, and reads no key above the entry that decides it.
+func (replica *Replica) AddReadTimestamp(failure *pb.Error) *pb.Error {
+	if failure.GetCode() != pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
+		return failure
+	}
+	failure = proto.CloneOf(failure)                                                             // It may belong to the shard's state.
+	if failure.ReadTimestamp = uint64(replica.state.HighestTimestamp); replica.apply.isRunning { // A job stores its results before its state.
+		failure.ReadTimestamp = uint64(replica.highestLogTimestamp)
+	}
+	return failure
 }
 
 // chooseSessionTimestamp returns the highest timestamp at which span is final in state, if the read may use that one.

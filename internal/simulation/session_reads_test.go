@@ -110,6 +110,27 @@ func TestGatewayHedgesASessionReadPastAPausedLeader(t *testing.T) {
 	})
 }
 
+func TestRetriedPurgeWithAFailedPreconditionHasItsReadTimestamp(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		scenario.putKey(1, 1)
+		purge := &pb.WriteRequest{
+			Id:           &pb.RequestId{ClientId: 9, Sequence: 1, Timestamp: scenario.getLastCommit()},
+			RangeDeletes: []*pb.Span{makeKeySpan(1, 2)}, Cutoff: scenario.getLastCommit(), Precondition: &pb.Precondition{Key: makeKey(1), IfAbsent: true},
+		}
+		gateway := scenario.listVoters()[1].node
+		failure := scenario.waitForCall(func(done func(*pb.Error)) {
+			scenario.client.startCall(&pb.Request{Write: purge}, scenario.getTime()+time.Minute, func(response *pb.Response) { done(response.Error) })
+		})
+		require.Greater(t, failure.GetReadTimestamp(), scenario.getLastCommit())
+		stored := scenario.waitForCall(func(done func(*pb.Error)) { // A retry gets this result if it arrives before the check of the limits.
+			gateway.Loop.Post(func() {
+				gateway.Coordinator.FindResult(purge, func(result *pb.Response, _ *pb.Error) { done(result.GetError()) })
+			})
+		})
+		require.GreaterOrEqual(t, stored.GetReadTimestamp(), failure.ReadTimestamp)
+	})
+}
+
 func TestSessionReadRefusesTheTokenOfAnotherCluster(t *testing.T) {
 	runScenario(t, nil, func(scenario *scenario) {
 		request := &pb.Request{Get: &pb.GetRequest{Key: makeKey(1), Session: &pb.SessionRead{ClusterId: clusterID + 1}}}

@@ -11,5 +11,6 @@ func (store *Store) FindResult(id identity.ShardID, requestID tombstone.RequestI
 	target := store.shardsByID[id].replica
 	result, isFound := target.GetMachine().FindResult(target.GetState(), requestID, func() shard.Fingerprint { return fingerprint })
 	target.AddRequiredIDTimestamp(result.Error, requestID.Timestamp)
+	result.Error = target.AddReadTimestamp(result.Error)
 	return result, isFound
 }

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -23,16 +21,14 @@ func getSessionSpan(request *pb.Request) keyspan.Span {
 	return request.Scan.Span.GetKeySpan()
 }
 
-// addPreconditionTimestamp returns a responder that sets Error.ReadTimestamp. A failed precondition can reveal a purge,
-// so it must raise the caller's session. No key of write is read above the entry of target that decides it.
+// addPreconditionTimestamp returns a responder that applies Replica.AddReadTimestamp to the failure of write.
 func addPreconditionTimestamp(target *replica.Replica, write *pb.WriteRequest, respond Responder) Responder {
 	if write.Precondition == nil && !write.IsExtended() {
 		return respond
 	}
 	return func(response *pb.Response) {
-		if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
-			response = &pb.Response{Error: proto.CloneOf(response.Error)} // It may belong to the shard's state.
-			response.Error.ReadTimestamp = uint64(target.GetState().HighestTimestamp)
+		if response.Error != nil {
+			response = &pb.Response{Error: target.AddReadTimestamp(response.Error)}
 		}
 		respond(response)
 	}

@@ -693,6 +693,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A founder that was restarted just after it became ready needed `recover`](stop-after-ready.md) | fixed |
 | [A stop of all nodes for longer than `--history` left a gap in the backups](stop-leaves-backup-gap.md) | fixed |
 | [With right clocks, a logged offset delayed all retention at a later election](stored-offset-delays-retention.md) | partly fixed |
+| [A session read was older than the failed precondition of a retried purge](stored-precondition-lacks-read-timestamp.md) | fixed |
 | [A purge on a stream without credit got a late cutoff](stream-credit-cutoff.md) | fixed |
 | [A repair never ended if its target's disk filled or stalled](stuck-learner.md) | fixed |
 | [After a recovery, the repository listed a time that could not be restored](successor-base-precedes-start.md) | fixed |
