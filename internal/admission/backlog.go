@@ -10,7 +10,7 @@ import (
 const (
 	// Once small requests have queued for burstDuration, one whose turn comes after maxQueueDelay is refused. A flow that asks
 	// for less than an equal share has a short queue of its own, and so is not.
-	burstDuration, maxQueueDelay = time.Second, 250 * time.Millisecond
+	burstDuration, maxQueueDelay, maxPeerQueueDelay = time.Second, 250 * time.Millisecond, time.Second
 	// Clients get credits once small requests have queued for creditDelay. A backlog ends when none has for backlogLifetime.
 	creditDelay, backlogLifetime = 100 * time.Millisecond, 200 * time.Millisecond
 	// The credits of all connections queue creditFactor windows, so that a client's round trip leaves the window no gap.
@@ -22,7 +22,9 @@ const (
 // Source is a connection, or a peer that forwards requests.
 type Source struct {
 	// ID differs between the sources of one user.
-	ID           uint64
+	ID uint64
+	// IsPeer is set for a node, which takes no credits. Its requests wait longer, because each refusal has cost two nodes.
+	IsPeer       bool
 	waitingCount atomic.Int64
 }
 
@@ -201,7 +203,8 @@ func (controller *Controller) dispatchClass(class Class, now time.Duration) {
 		case !next.request.ShortenTimeouts(waitTime):
 			stats.ExpiredCount++
 			controller.resumeWaiter(next, controller.expiryRefusal)
-		case isOverloaded && waitTime > maxQueueDelay && queue.GetCost() > controller.windows[class].limit:
+		case isOverloaded && waitTime > maxQueueDelay && (!next.source.IsPeer || waitTime > maxPeerQueueDelay) &&
+			queue.GetCost() > controller.windows[class].limit:
 			stats.RefusedCount++
 			controller.resumeWaiter(next, controller.delayRefusal)
 		default:

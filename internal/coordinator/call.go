@@ -169,7 +169,7 @@ func (call *shardCall) makeAttempt() {
 		window = windows.getWindow(request.Request, segment.Route)
 	}
 	if window != nil && !windows.hasRoom(window) {
-		call.waitForWindow(window)
+		call.waitForWindow(window, request.Request)
 		return
 	}
 	timeout := call.retry.GetAttemptTimeout()
@@ -231,7 +231,8 @@ func (call *shardCall) handleFailure(failure *pb.Error) {
 			call.replicaNode, route.Shard.Id, listNodes(route.Shard))
 	}
 	// A job without a timeout must succeed, so it outlasts every kind of refusal.
-	if isRetryable := call.retry.RecordFailure(failure); job.timeout != 0 && (!isRetryable || job.hasExpired(call.startTime)) {
+	// A leader's backlog goes to the caller, who alone can lower the load.
+	if isRetryable := call.retry.RecordFailure(failure) && !failure.HasBacklog; job.timeout != 0 && (!isRetryable || job.hasExpired(call.startTime)) {
 		call.done(&coordinatorpb.ShardResponse{Error: call.retry.GetFinalError(call.isWrite)})
 		return
 	}

@@ -58,7 +58,7 @@ func (handler *shardHandler) admitRequest(gateway identity.NodeID) {
 	}
 	sources, waiting := coordinator.forwarding.sources, &forwardedRequest{handler, ticket}
 	if sources[gateway] == nil {
-		sources[gateway] = &admission.Source{ID: uint64(gateway)}
+		sources[gateway] = &admission.Source{ID: uint64(gateway), IsPeer: true}
 	}
 	request.Principal = handler.request.Principal
 	controller.Enqueue(waiting, sources[gateway], &waiting.ticket, request, byteCount)

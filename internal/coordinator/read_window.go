@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/admission"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/identity"
 )
@@ -24,8 +25,8 @@ type readWindow struct {
 	// expectedBytes is the largest value until hasResult is set.
 	expectedBytes, usedBytes int
 	hasResult                bool
-	// waiters is empty while usedBytes is zero.
-	waiters []func()
+	// waiters is empty while usedBytes is zero. Key prefixes take turns.
+	waiters admission.Queue[func()]
 }
 
 // getWindow returns nil unless request reads the rows of a data shard.
@@ -74,21 +75,20 @@ func (windows *readWindows) finishRead(window *readWindow, chargedBytes int, res
 		window.expectedBytes = max(resultBytes, window.expectedBytes-window.expectedBytes/resultSizeDecayDivisor)
 	}
 	handleResult()
-	for len(window.waiters) > 0 && windows.hasRoom(window) {
-		resume := window.waiters[0]
-		window.waiters[0], window.waiters = nil, window.waiters[1:]
-		resume()
+	for window.waiters.GetCount() > 0 && windows.hasRoom(window) {
+		window.waiters.PopNext()()
 	}
 }
 
 // waitForWindow makes the call's next attempt once window has room, unless the call has expired by then.
-func (call *shardCall) waitForWindow(window *readWindow) {
-	window.waiters = append(window.waiters, func() {
+func (call *shardCall) waitForWindow(window *readWindow, request *pb.Request) {
+	first, second := admission.HashPrefixes(admission.GetKey(request))
+	window.waiters.PushValue(func() {
 		if call.job.hasExpired(call.startTime) {
 			call.handleFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 				"the read has waited on node %d for the unanswered reads of its shard", call.job.coordinator.options.NodeID))
 		} else {
 			call.makeAttempt()
 		}
-	})
+	}, 1, first, second)
 }

@@ -39,8 +39,8 @@ func (queue *leaseQueue) tryAcquireLease() lease {
 }
 
 // waitForLease runs on the loop, and so does start.
-func (queue *leaseQueue) waitForLease(start func(lease)) {
-	queue.running.Enqueue(nil, 1, func() {
+func (queue *leaseQueue) waitForLease(user limiter.User, start func(lease)) {
+	queue.running.Enqueue(user, 1, func() {
 		queue.loop.Post(func() { start(queue.beginLease()) })
 	})
 	queue.scheduleExpiry()

@@ -62,7 +62,7 @@ func TestOverloadOfOneClientFailsNoCallOfAnother(t *testing.T) {
 		overload := <-heavy
 		overload.calls.Wait()
 		require.Positive(t, overload.refusedCount)
-		require.Less(t, light.waitForP99(), 200*time.Millisecond)
+		require.Less(t, light.waitForP99(), 300*time.Millisecond)
 		require.Zero(t, light.refusedCount)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/admission"
 	"github.com/wilvane/tidemark/internal/server/guard"
 )
 
@@ -97,7 +98,8 @@ func (stream *clientStream) queueScan(call *streamCall) {
 		call.startScan()
 	case budget.TryAcquire(call.chargedBytes):
 		queueTime := stream.server.GetUptime()
-		stream.scans.waitForLease(func(acquired lease) {
+		first, second := admission.HashPrefixes(admission.GetKey(call.request))
+		stream.scans.waitForLease([2]uint64{first, second}, func(acquired lease) {
 			budget.Release(call.chargedBytes)
 			if call.scanLease = acquired; call.request.ShortenTimeouts(stream.server.GetUptime() - queueTime) {
 				call.startScan()

@@ -190,3 +190,29 @@ func BenchmarkStream(b *testing.B) {
 		}
 	}
 }
+
+func TestBacklogGivesAStreamACredit(t *testing.T) {
+	const requestCount = 30
+	server, client := startStreamServer(t, 1<<30, func(_ *pb.Request, respond func(*pb.Response)) {
+		time.AfterFunc(20*time.Millisecond, func() { respond(&pb.Response{}) })
+	})
+	require.NoError(t, server.Loop.Call(func() {
+		server.admission = admission.New(admission.Options{Loop: server.Loop, MaxQueuedBytes: 1 << 20, MaxLimit: 1})
+	}))
+	stream, err := client.Stream(t.Context())
+	require.NoError(t, err)
+	batch := newGetBatch(requestCount)
+	for _, request := range batch.Requests {
+		request.Direct = true
+	}
+	require.NoError(t, stream.Send(batch))
+	var maxCredit uint32
+	for responseCount := 0; responseCount < requestCount; {
+		responses, err := stream.Recv()
+		require.NoError(t, err)
+		responseCount, maxCredit = responseCount+len(responses.Responses), max(maxCredit, responses.Credit)
+	}
+	require.Positive(t, maxCredit)
+	require.Less(t, maxCredit, uint32(requestCount/2))
+	requireEmptyBudgets(t, server)
+}
