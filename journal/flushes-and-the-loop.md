@@ -24,7 +24,7 @@ The [staggered checkpoints](time-windows.md#large-nodes) made it frequent, becau
 
 ## Result
 
-In traces of 10 s on two nodes, the loop waited over 3 ms behind workers, outside a collection, 13 and 15 times before, and once on each node after. The second run had a far busier machine.
+In traces of 10 s on two nodes, the loop waited over 3 ms behind workers, outside a collection, 15 and 17 times before, and once on each node after. The second run had a far busier machine.
 
 ## Where a flush's time goes
 
