@@ -111,7 +111,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 
 ## Storage
 
-- [Compressing the log: a design, not built](log-compression.md)
+- [Compressing the log](log-compression.md)
 - [Loaded versions in storage](loaded-versions.md)
 - [The shared log](shared-log.md)
 - [Restart: reading the log once](restart-replay.md)

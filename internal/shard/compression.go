@@ -13,10 +13,14 @@ import (
 )
 
 // The leader compresses an entry once, which saves bytes in four sockets and five logs. Smaller
-// entries gain too little, and larger ones would delay the event loop. See journal/entry-compression.md.
+// entries gain too little, and larger ones would delay the event loop. See journal/log-compression.md.
 const (
-	minCompressedEntryBytes = 1 << 10
+	minCompressedEntryBytes = 256
 	maxCompressedEntryBytes = 2 << 20
+	// Entries from minLargeEntryBytes come from a busy loop, and get the faster level. That finds little in a few rows.
+	minLargeEntryBytes = 8 << 10
+	// So do entries with flagMayBlock, from minBlockingEntryBytes: a full disk estimates the checkpoint of purges from their size in the log.
+	minBlockingEntryBytes = 1 << 10
 	// valueSummaryBytes precede the compressed commands.
 	valueSummaryBytes = 9
 )
@@ -26,14 +30,18 @@ var scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // compressEntry returns the entry of header and commands in compressed form, or nil if that is no smaller.
 func compressEntry(header, commands []byte) []byte {
-	if len(commands) < minCompressedEntryBytes || len(commands) > maxCompressedEntryBytes {
+	minBytes, level := minCompressedEntryBytes, minlz.LevelFastest
+	if header[1]&flagMayBlock != 0 || len(commands) >= minLargeEntryBytes {
+		minBytes, level = minBlockingEntryBytes, minlz.LevelSuperFast
+	}
+	if len(commands) < minBytes || len(commands) > maxCompressedEntryBytes {
 		return nil
 	}
 	scratch := scratchBuffers.Get().(*[]byte)
 	defer scratchBuffers.Put(scratch)
 	const prefixBytes = entryHeaderBytes + valueSummaryBytes
 	*scratch = slices.Grow((*scratch)[:0], prefixBytes+minlz.MaxEncodedLen(len(commands)))
-	compressed := minlz.TryEncode((*scratch)[prefixBytes:prefixBytes], commands, minlz.LevelSuperFast)
+	compressed := minlz.TryEncode((*scratch)[prefixBytes:prefixBytes], commands, level)
 	if compressed == nil || valueSummaryBytes+len(compressed) >= len(commands) {
 		return nil
 	}
