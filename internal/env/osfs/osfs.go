@@ -97,6 +97,8 @@ func openFile(path string, flags int) (env.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	// An update of the access time waits for the file system's journal, even in TryReadAt. Only the file's owner may disable it.
+	_, _ = unix.FcntlInt(handle.Fd(), unix.F_SETFL, unix.O_NOATIME)
 	return file{handle}, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -65,4 +66,20 @@ func TestOnlyCachedRangesAreResident(t *testing.T) {
 	require.False(t, handle.IsResident(pageBytes, 1<<29), "a range with uncached pages")
 	require.False(t, handle.IsResident(1<<29, 1))
 	require.False(t, handle.IsResident(1<<29, 1), "the first call has started a read")
+}
+
+// An update of the access time waits for the file system's journal, even in a read with RWF_NOWAIT.
+func TestReadsKeepTheAccessTime(t *testing.T) {
+	path, accessTime := filepath.Join(t.TempDir(), "file"), time.Unix(1e9, 0)
+	require.NoError(t, os.WriteFile(path, []byte("block"), fileMode))
+	require.NoError(t, os.Chtimes(path, accessTime, accessTime))
+	handle, err := New().Open(path)
+	require.NoError(t, err)
+	defer handle.Close()
+	handle.TryReadAt(make([]byte, 5), 0)
+	_, err = handle.ReadAt(make([]byte, 5), 0)
+	require.NoError(t, err)
+	var status unix.Stat_t
+	require.NoError(t, unix.Stat(path, &status))
+	require.Equal(t, accessTime, time.Unix(status.Atim.Unix()))
 }
