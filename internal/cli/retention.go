@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +16,7 @@ import (
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/cli/rowfile"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/tuple"
 )
 
 func init() { registerCommand(groupData, newRetentionCommand) }
@@ -194,21 +197,38 @@ func (app *app) changeRetention(ctx context.Context, span keyspan.Span, flags re
 	})
 }
 
+// readTupleSpans returns the span of each line. All need the same number of elements, because a truncated line has a wider span.
+func (app *app) readTupleSpans(input io.Reader) (spans []client.Span, err error) {
+	elementCount := 0
+	err = rowfile.ReadLines(input, func(line []byte) error {
+		if slices.Contains(line, '\r') {
+			return errors.New("the tuple has a carriage return; end lines with LF or CRLF")
+		}
+		parsed, err := (&spanFlags{tuples: []string{string(line)}}).getSpan(app)
+		if err != nil {
+			return err
+		}
+		elements, err := tuple.Unpack(parsed.Start)
+		elementCount = cmp.Or(elementCount, len(elements))
+		switch {
+		case len(elements) != elementCount:
+			return fmt.Errorf("the tuple has %s, expected %d as in the first line", formatCount(len(elements), "element"), elementCount)
+		case elementCount == 1 && bytes.ContainsAny(bytes.TrimSpace(line), ";\t") && !slices.Contains(line, '"'):
+			return errors.New("the tuple has a semicolon or tab; separate elements with commas, or put the string in double quotes")
+		}
+		spans = append(spans, toClientSpan(parsed))
+		return err
+	})
+	return spans, err
+}
+
 // setRetentions sets one policy for each tuple in the file at path, after it has parsed all of them.
 func (app *app) setRetentions(ctx context.Context, path string, flags retentionChangeFlags) error {
 	input, err := app.openInput(path)
 	if err != nil {
 		return err
 	}
-	var spans []client.Span
-	err = rowfile.ReadLines(input, func(line []byte) error {
-		if slices.Contains(line, '\r') {
-			return errors.New("the tuple has a carriage return; end lines with LF or CRLF")
-		}
-		parsed, err := (&spanFlags{tuples: []string{string(line)}}).getSpan(app)
-		spans = append(spans, toClientSpan(parsed))
-		return err
-	})
+	spans, err := app.readTupleSpans(input)
 	if err != nil {
 		return newInputError("%s: %w", path, err)
 	}

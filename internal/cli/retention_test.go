@@ -126,6 +126,9 @@ func TestRetentionIsSetForEachTupleOfAFile(t *testing.T) {
 	require.Equal(t, exitInvalidInput, setPolicies(tuples.String())) // It needs a confirmation.
 	require.Equal(t, exitInvalidInput, setPolicies(tuples.String(), "--yes", "--dry-run"))
 	require.Equal(t, exitInvalidInput, setPolicies(tuples.String()+"12,\"unterminated\n", "--yes"))
+	require.Equal(t, exitInvalidInput, setPolicies(tuples.String()+"12", "--yes")) // A truncated line names the whole tenant.
+	require.Equal(t, exitInvalidInput, setPolicies("12;7;data\n", "--yes"))
+	require.Equal(t, exitInvalidInput, setPolicies("12\t7\tdata\n", "--yes"))
 	require.Empty(t, listPolicyRecords(runner))
 
 	require.Equal(t, exitSuccess, setPolicies("12,7,data\n\n12,7,data\n", "--yes"))
@@ -137,6 +140,7 @@ func TestRetentionIsSetForEachTupleOfAFile(t *testing.T) {
 		require.Equal(t, "30d", policy.Keep)
 	}
 
+	require.Equal(t, exitSuccess, setPolicies("\"a;b\"\n", "--yes"))
 	runner.requireExit(exitSuccess, "purge", "settings", "--max-shards", "1")
 	require.Equal(t, exitInvalidInput, setPolicies("13\n12\n", "--yes")) // The limits of a purge apply to each span.
 }
