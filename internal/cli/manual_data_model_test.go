@@ -207,3 +207,10 @@ python3 -m chat list-deletes 12,bob | jq -r '.key_hex // empty' | xargs # prints
 		packHex("12,new,data,author,bob,1"), packHex("12,old,author,bob,1"),
 	}, " "))
 }
+
+func TestProcedureErasesThePostsOfTheTutorial(t *testing.T) {
+	t.Parallel()
+	posts := strings.Join(readProcedure(t, "tutorial.md", "Tutorial: a chat channel")[:3], "")
+	runProcedure(t, []string{"--history=5s", "--erasure-deadline=12s"}, posts+strings.ReplaceAll(readErasureProcedure(t), "bob", "alice")+`
+tidemark scan --tuple 12,general,data --output json | jq '.rows | length' # prints 0`)
+}

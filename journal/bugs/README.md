@@ -14,6 +14,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [After an absent node returns, a purged bound waits for a whole system history](absent-node-delays-erasure.md) | fixed |
 | [A stopped node delays the receipts of keys that it never held](absent-node-delays-other-receipts.md) | open |
 | [A shard stays unavailable after its only node accepts the loss of a table](accepted-loss-dead-shard.md) | open |
+| [A read on the loop waits for the disk to update a table's access time](access-time-stalls-loop.md) | fixed |
 | [An unfinished cross-shard write keeps its purged values while a shard has no quorum](acknowledged-value-stays.md) | partly fixed |
 | [An advertised address kept a trailing carriage return](advertise-whitespace.md) | fixed |
 | [`tidemark.aio` sends queued calls to a successor](aio-queued-call-reaches-successor.md) | fixed |
@@ -719,7 +720,9 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [`if_timestamp` passes against the winner of a tie](tie-lost-update.md) | fixed |
 | [One timestamp ahead of the clocks ends the ordering of a client's later writes](timestamp-ahead-hides-others.md) | fixed |
 | [In TypeScript and asyncio, `getTimestamp` overtakes the start of an earlier feed](timestamp-overtakes-feed-start.md) | fixed |
+| [A truncated line of `--tuples-from` sets a policy on a whole tenant](truncated-tuple-widens-policy.md) | fixed |
 | [A quoted tuple element merged keys that are not UTF-8](tuple-invalid-text.md) | fixed |
+| [The erasure of a person leaves the messages that were posted as in the tutorial](tutorial-posts-outlast-erasure.md) | fixed |
 | [The tutorial's retention policy removes the members of other channels](tutorial-retention-removes-members.md) | fixed |
 | [Feeds take every stream of a TypeScript client's connection](typescript-feeds-exhaust-streams.md) | fixed |
 | [Unbounded unary calls block a TypeScript process's event loop](typescript-retries-block-event-loop.md) | fixed |
