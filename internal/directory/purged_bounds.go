@@ -227,7 +227,7 @@ func (pass *boundPass) eraseFromNode(timestamp hlc.Timestamp) {
 				pass.targets.Shards[identity.DirectoryShardID] = timestamp
 			}
 		}
-		if !hasKey {
+		if !hasKey && !pass.catalog.MayKeepReplacedShard() {
 			progress.cleanupNumber = pass.startedCleanupCount + 1
 		}
 	}

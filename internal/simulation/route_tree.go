@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/wilvane/tidemark/internal/directory/catalog"
@@ -20,17 +21,21 @@ type directoryWrite struct {
 	sequence  uint64
 }
 
-type recordSequences map[catalog.Key]uint64
+// recordSequences describes a copy.
+type recordSequences struct {
+	sequences            map[catalog.Key]uint64
+	mayKeepReplacedShard bool
+}
 
-// isRecordOfMergedShard reports whether key is that of a shard which a committed merge has replaced. No record marks such a shard,
-// so a copy that has skipped the merged descriptor keeps it until the directory has the child that starts at or before it.
-func (cluster *cluster) isRecordOfMergedShard(key catalog.Key) bool {
+// mayKeepRecord reports whether key is that of a shard which a committed merge has replaced, and whose bound erasure cannot miss:
+// holder then delays the erasure, or a later split has the same bound.
+func (cluster *cluster) mayKeepRecord(holder *recordSequences, key catalog.Key) bool {
 	for _, source := range cluster.observed.descriptors {
 		if catalog.GetShardKey(source.GetShardID()) != key {
 			continue
 		}
 		for _, target := range cluster.observed.descriptors {
-			if target.HasReplaced(source) {
+			if target.HasReplaced(source) && (holder.mayKeepReplacedShard || bytes.Equal(target.Start, source.Start)) {
 				return true
 			}
 		}
@@ -49,10 +54,10 @@ func (cluster *cluster) observeRecords(observed *machine) {
 		if cluster.observed.completeCopies == nil || !version.RouteTree.IsEnabled(records.GetCluster().GetVersion()) {
 			return
 		}
-		write, actual := directoryWrite{clusterID, records.GetCompleteSequence()}, recordSequences{}
+		write, actual := directoryWrite{clusterID, records.GetCompleteSequence()}, &recordSequences{map[catalog.Key]uint64{}, records.MayKeepReplacedShard()}
 		for record := range records.SnapshotRecords() {
 			if record.Sequence != 0 { // It is not a founding record.
-				actual[catalog.GetKey(record)] = record.Sequence
+				actual.sequences[catalog.GetKey(record)] = record.Sequence
 			}
 		}
 		expected := cluster.observed.completeCopies[write]
@@ -60,9 +65,9 @@ func (cluster *cluster) observeRecords(observed *machine) {
 			cluster.observed.completeCopies[write] = actual
 			return
 		}
-		for _, copies := range [][2]recordSequences{{expected, actual}, {actual, expected}} {
-			for key, sequence := range copies[0] {
-				if sequence <= write.sequence && copies[1][key] < sequence && (copies[1][key] != 0 || !cluster.isRecordOfMergedShard(key)) {
+		for _, copies := range [][2]*recordSequences{{expected, actual}, {actual, expected}} {
+			for key, sequence := range copies[0].sequences {
+				if other := copies[1].sequences[key]; sequence <= write.sequence && other < sequence && (other != 0 || !cluster.mayKeepRecord(copies[0], key)) {
 					cluster.reportFailure("node %d and an earlier node have cluster record %d, but only one has record %d", id, write.sequence, sequence)
 					return
 				}

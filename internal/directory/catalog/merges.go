@@ -44,3 +44,21 @@ func (catalog *Catalog) removeReplacedShards(descriptor *pb.ShardDescriptor) []i
 	}
 	return ids
 }
+
+// MayKeepReplacedShard reports whether a descriptor follows keys that have none. A copy that has skipped a merge for a later split
+// keeps the merge's source until the split's other part is recorded.
+func (catalog *Catalog) MayKeepReplacedShard() bool {
+	for _, isSystem := range [...]bool{true, false} {
+		var coveredEnd []byte
+		for descriptor := range catalog.ListShardsFrom(isSystem, nil) {
+			if bytes.Compare(descriptor.Start, coveredEnd) > 0 {
+				return true
+			} else if len(descriptor.End) == 0 {
+				break
+			} else if bytes.Compare(descriptor.End, coveredEnd) > 0 {
+				coveredEnd = descriptor.End
+			}
+		}
+	}
+	return false
+}
