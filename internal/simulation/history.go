@@ -106,6 +106,9 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 	}
 	history.recordExtension(record, write)
 	record.AfterTimestamp, record.SessionID = write.AfterTimestamp, client.session.id
+	if write.Purge.GetName() != "" { // Another client's run may get the result, so each run records its own.
+		record.SessionID = 0
+	}
 	record.SealsSpans, record.SealName = write.Purge.GetSeal(), write.Purge.GetName()
 	history.writes = append(history.writes, record)
 	history.activeCount++

@@ -143,10 +143,10 @@ func (client *client) sendWithReruns(write *pb.WriteRequest, deadline time.Durat
 			rerun.Cutoff = 0
 		}
 		cluster.world.Schedule(drawDuration(cluster.random, 10*time.Millisecond, time.Second), func() {
-			other.sendRun(rerun, cluster.getTime()+other.timeout, runs.handleResponse)
+			other.sendRun(rerun, cluster.getTime()+other.timeout, other.recordRunInSession(write, runs.handleResponse))
 		})
 	}
-	client.sendRun(write, deadline, runs.handleResponse)
+	client.sendRun(write, deadline, client.recordRunInSession(write, runs.handleResponse))
 }
 
 func (runs *namedRuns) handleResponse(response *pb.Response) {

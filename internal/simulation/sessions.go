@@ -108,6 +108,22 @@ func (client *client) recordSessionResult(span *pb.Span, timestamp uint64) {
 	history.sessionResults = append(history.sessionResults, result)
 }
 
+// recordRunInSession wraps the callback of one run of the named write, which begins now.
+func (client *client) recordRunInSession(write *pb.WriteRequest, done func(*pb.Response)) func(*pb.Response) {
+	sessionID := client.session.id
+	return func(response *pb.Response) {
+		if commit := response.Write.GetCommitTimestamp(); commit != 0 && client.session.id == sessionID {
+			for _, span := range write.RangeDeletes {
+				client.recordSessionResult(span, commit)
+			}
+			for _, mutation := range write.Mutations {
+				client.recordSessionResult(pb.NewSpan(mutation.GetKeySpan(commit)), commit)
+			}
+		}
+		done(response)
+	}
+}
+
 // observeChange passes an event of a feed to the client's session.
 func (client *client) observeChange(change *pb.Change) {
 	span := cmp.Or(change.Span, pb.NewSpan(keyspan.FromKey(change.Key)))
