@@ -58,6 +58,6 @@ The old mechanism is `internal/lsm` of release 0.13.0; [experiments/whole-run-ta
 
 - A table of an earlier release is divided within the budget for rewrites, in 28 hours for 200 GB. At first only merges divided them, and a model tester showed that a full disk
   then never erased one: a window is not merged. The division needs the table's space once: its file is freed only at its end.
-  If that does not fit, an erasure revises it, or else commits only once: steps that free nothing would keep the disk's last space.
+  If that does not fit, an erasure [frees the file as it goes](bugs/large-shard-blocks-erasure.md). While another shard uses the file, it commits only once: steps that free nothing would keep the disk's last space.
 - The versions of one key stay in one table, however many there are.
 - A view or an outgoing snapshot keeps the tables that it began with, and so the space that a merge would free.

@@ -36,8 +36,11 @@ func (compaction *Compaction) eraseGarbage(base *version) error {
 		} else {
 			merge := compaction.newTableRewrite(base, next)
 			// A table from before EnableBoundedTables may not fit twice. Steps that free nothing would then keep the space.
-			merge.commitsOnce = !base.mayMergeFit(merge.inputs, compaction.options)
-			merge.revises = base.isWorthRevising(next) || merge.commitsOnce && base.canRevise(next)
+			if merge.revises = base.isWorthRevising(next); !base.mayMergeFit(merge.inputs, compaction.options) {
+				merge.shrinkingBytes = base.getShrinkingBytes(next, compaction.options)
+				merge.commitsOnce, merge.unfreedBytes = merge.shrinkingBytes == 0, merge.shrinkingBytes
+				merge.revises = merge.commitsOnce && base.canRevise(next)
+			}
 			err = job.runMerge(merge)
 		}
 	}

@@ -33,6 +33,8 @@ type tableMerge struct {
 	revises bool
 	// If commitsOnce is set, one step writes all tables.
 	commitsOnce bool
+	// If shrinkingBytes is not zero, shrinkInput runs whenever unfreedBytes, the output since its last run, has reached it.
+	shrinkingBytes, unfreedBytes int64
 	// includesAllOldTables is set if no table outside inputs has a version at or below the GC threshold.
 	includesAllOldTables bool
 
@@ -86,6 +88,12 @@ func (current *version) getCheckedThrough(live liveTable) hlc.Timestamp {
 // runSteps returns ErrClosed if the compaction is cancelled.
 func (merge *tableMerge) runSteps() error {
 	for len(merge.inputs)+len(merge.kept) > 0 {
+		if merge.shrinkingBytes > 0 && merge.unfreedBytes >= merge.shrinkingBytes && !merge.base.ownsAllKeys(merge.inputs[0]) {
+			if err := merge.shrinkInput(); err != nil {
+				return err
+			}
+			merge.base.engine.tryRemoveObsoleteFiles()
+		}
 		if err := merge.runStep(); err != nil {
 			return err
 		}
@@ -128,6 +136,7 @@ func (merge *tableMerge) runStep() error {
 		return err
 	}
 	_, merge.kept = partitionTables(merge.kept, step.moved)
+	merge.unfreedBytes += sumFileBytes(step.outputs)
 	merge.inputs, merge.outputs = step.remaining, append(merge.outputs, step.outputs...)
 	return nil
 }

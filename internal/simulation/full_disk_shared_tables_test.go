@@ -52,17 +52,31 @@ func TestPurgeIsErasedBesideASharedTableThatExceedsTheFreeSpace(t *testing.T) {
 	t.Parallel()
 	for _, isBounded := range []bool{true, false} {
 		t.Run(fmt.Sprint("bounded=", isBounded), func(t *testing.T) {
-			scenario, target := startScenario(t, 1, configureSharedTables), assert.TestingT(t)
+			scenario := startScenario(t, 1, configureSharedTables)
 			if isBounded {
 				scenario.machines[founderCount-1].disk.SetCapacity(smallDiskBytes)
-			} else {
-				target = knownbug.ExpectFailure(t, "large-shard-blocks-erasure")
 			}
 			scenario.splitLargeTables(1)
 			receipt := scenario.purgeKeys(3, 4)
 			scenario.runFor(2 * scenario.erasureDeadline)
 			described := scenario.describeErasure(receipt)
-			assert.Equal(target, pb.PurgeState_PURGE_STATE_ERASED, described.State, "%v", described.Delays)
+			assert.Equal(t, pb.PurgeState_PURGE_STATE_ERASED, described.State, "%v", described.Delays)
 		})
 	}
+}
+
+func TestPurgeIsErasedBesideASharedTableWhoseHalvesExceedTheFreeSpace(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 1, configureSharedTables)
+	for index := range 160 {
+		key := fmt.Appendf(makeKey(1+index%2*8), "/%03d", index)
+		require.Nil(t, scenario.tryWrite(&pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: scenario.drawPadding(fullDiskRowBytes)}}}))
+	}
+	scenario.runFor(scenario.erasureDeadline)
+	scenario.splitAtNewRow()
+	scenario.setFreeDiskPercent(scenario.machines[founderCount-1], 18)
+	receipt := scenario.purgeKeys(3, 4)
+	scenario.runFor(2 * scenario.erasureDeadline)
+	described := scenario.describeErasure(receipt)
+	assert.Equal(knownbug.ExpectFailure(t, "large-shard-blocks-erasure"), pb.PurgeState_PURGE_STATE_ERASED, described.State, "%v", described.Delays)
 }

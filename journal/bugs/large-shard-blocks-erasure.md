@@ -3,7 +3,7 @@
 State: partly fixed
 
 - Group: Erasure and access
-- Trigger: A disk fills before its tables from before cluster version 7 are divided, and one of those exceeds its free space
+- Trigger: A disk fills while two shards share a table from before cluster version 7, and the part of each exceeds the free space
 - Effect: Erasure waits, and the receipt names the node but not its disk
 - Workaround: Free space on that node
 
@@ -23,6 +23,11 @@ and the erasure then revises the tables in place. On real processes the purge wa
 
 **Second fix:** [Bounded tables](../bounded-tables.md) replace that. Each fits in the reservation for compactions, and an erasure rewrites one at a time.
 
-**Still open:** A larger table from before cluster version 7, or from a larger disk, if a split has shared it or most of its blocks have garbage. Such tables are divided at 2 MiB/s while there is space, unless the erasure deadline is so short that an erasure is always under two minutes away. Otherwise its rewrite is repeated every two seconds, and the receipt does not name the disk.
+**Third fix:** A larger table, from before cluster version 7 or from a larger disk, is divided within its own space. After the erasure has written half of the free space,
+a revision frees the blocks that it has passed, and any of another shard that no longer uses the file. Each revision reads the rest of the table, so this runs only if the table does not fit twice.
 
-**Tests:** `TestPurgeIsErasedBesideSharedTablesThatFitOnlyOneAtATime` and `TestPurgeIsErasedBesideASharedTableThatExceedsTheFreeSpace` in `internal/simulation`. The latter's case without a bound is expected to fail.
+**Still open:** Two shards still share such a table, and neither's part fits. A revision would have to replace it in both checkpoints at once. Each shard rewrites its part at its next erasure,
+so the disk must fill within about a day of the split. The rewrite is then repeated every two seconds, and the receipt does not name the disk.
+
+**Tests:** `TestErasureDividesATableThatExceedsTheFreeSpace` and `TestCrashAtEveryFileOperationOfADivisionInPlace` in `internal/lsm`. `TestPurgeIsErasedBesideSharedTablesThatFitOnlyOneAtATime` and
+`TestPurgeIsErasedBesideASharedTableThatExceedsTheFreeSpace` in `internal/simulation`, where `TestPurgeIsErasedBesideASharedTableWhoseHalvesExceedTheFreeSpace` is expected to fail.
