@@ -153,9 +153,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	}
 	client.goroutines.Go(client.monitor.run)
 	client.goroutines.Go(client.watchSuccessors)
-	for range lookupWorkerCount {
-		client.goroutines.Go(client.runLookups)
-	}
+	client.goroutines.Go(func() { client.runLookups(lookupWorkerCount - 1) })
 	return client, nil
 }
 

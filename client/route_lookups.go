@@ -13,12 +13,16 @@ import (
 )
 
 const (
-	// defaultMaxRouteCount is the most routes of one lookup, about 100 KB. A client of a smaller cluster starts with all of them.
+	// defaultMaxRouteCount is the most routes of one lookup, about 100 KB.
 	defaultMaxRouteCount = 1024
-	// The first lookup asks for firstRouteCount routes, which is enough for a brief client. Each doubles that.
+	// A client starts with all routes if they would take at most listingFactor lookups. Those would compete with its first calls.
+	listingFactor = 4
+	// The first lookup asks for firstRouteCount routes, which is enough for a brief client. Each quadruples that.
 	firstRouteCount = 64
-	// lookupWorkerCount is the number of concurrent lookups.
-	lookupWorkerCount = 4
+	// After serialLookupCount lookups, lookupWorkerCount run at once. In a cluster that needs fewer, they would fetch the same routes.
+	serialLookupCount, lookupWorkerCount = 8, 4
+	// backgroundLookupDelay replaces endpointDelay, because no call waits. A busy process would otherwise open ever more connections.
+	backgroundLookupDelay = time.Second
 	// maxQueuedLookupCount bounds the queue. The next call for its key repeats a lookup that was dropped.
 	maxQueuedLookupCount = 64
 )
@@ -52,13 +56,17 @@ func (lookups *routeLookups) addLookup(key []byte, staleRoute *pb.Route) {
 }
 
 // runLookups pauses after each lookup that has not helped, as for a key that the user may not see.
-func (client *Client) runLookups() {
+// It starts extraWorkerCount further workers once they pay.
+func (client *Client) runLookups(extraWorkerCount int) {
 	for {
+		for ; extraWorkerCount > 0 && client.lookups.fetchCount.Load() >= serialLookupCount; extraWorkerCount-- {
+			client.goroutines.Go(func() { client.runLookups(0) })
+		}
 		select {
 		case <-client.lifetime.Done():
 			return
 		case lookup := <-client.lookups.queue:
-			if client.lookUpRoutes(client.lifetime, lookup) {
+			if client.lookUpRoutes(client.lifetime, lookup, backgroundLookupDelay) {
 				continue
 			}
 		}
@@ -70,7 +78,8 @@ func (client *Client) runLookups() {
 }
 
 // lookUpRoutes fetches the routes around the key of lookup, unless that is obsolete. It reports whether it is obsolete afterwards.
-func (client *Client) lookUpRoutes(ctx context.Context, lookup routeLookup) bool {
+// It asks a further node after each delay.
+func (client *Client) lookUpRoutes(ctx context.Context, lookup routeLookup, delay time.Duration) bool {
 	segment := client.findKeySegment(lookup.key)
 	if segment.Route != lookup.staleRoute {
 		return true
@@ -81,9 +90,9 @@ func (client *Client) lookUpRoutes(ctx context.Context, lookup routeLookup) bool
 	ctx, cancel := context.WithTimeout(ctx, routing.AttemptTimeout)
 	defer cancel()
 	const maxDoublingCount = 16
-	routeCount := min(firstRouteCount<<min(client.lookups.fetchCount.Add(1)-1, maxDoublingCount), client.options.maxRouteCount)
+	routeCount := min(firstRouteCount<<min(2*(client.lookups.fetchCount.Add(1)-1), maxDoublingCount), client.options.maxRouteCount)
 	query := routeQuery{span: pb.NewSpan(segment.Span), nearKey: lookup.key, maxRouteCount: routeCount}
-	_, err := client.fetchRoutesFromAnyNode(ctx, query, endpointDelay)
+	_, err := client.fetchRoutesFromAnyNode(ctx, query, delay)
 	return err == nil && client.findKeySegment(lookup.key).Route != lookup.staleRoute
 }
 
@@ -97,7 +106,7 @@ func (client *Client) findKeySegment(key []byte) routing.Segment {
 func (client *Client) newSegmentFinder(ctx context.Context) func(key []byte) routing.Segment {
 	looksUp := client.lookups.isEnabled.Load()
 	return func(key []byte) routing.Segment {
-		looksUp = looksUp && client.lookUpRoutes(ctx, routeLookup{key: key})
+		looksUp = looksUp && client.lookUpRoutes(ctx, routeLookup{key: key}, endpointDelay)
 		return client.findKeySegment(key)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
 )
 
 // dialLargeCluster returns a client for which the test cluster's five shards are too many to list.
@@ -62,4 +63,28 @@ func TestRouteWithoutAKnownReplicaIsLookedUp(t *testing.T) {
 	_, err := client.Put(t.Context(), key, nil)
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return client.findKeySegment(key).Route.Shard.Id != 999 }, time.Minute, time.Millisecond)
+}
+
+// The lookups of a busy process are slow.
+func TestSlowLookupIsNotRepeatedByOtherCallsOrAtOtherNodes(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startVirtualCluster(t, acknowledgeWrite)
+		client := cluster.dial(t, Options{})
+		time.Sleep(time.Second)
+		client.routeMutex.Lock()
+		client.routes = routing.NewCache()
+		client.routeMutex.Unlock()
+		client.lookups.isEnabled.Store(true)
+		cluster.mutex.Lock()
+		cluster.routeRequestCount, cluster.routeDelay = 0, 500*time.Millisecond
+		cluster.mutex.Unlock()
+		for range 10 {
+			require.NoError(t, <-startPut(t.Context(), client))
+		}
+		time.Sleep(2 * time.Second)
+		require.Equal(t, 1, client.countRoutes())
+		cluster.mutex.Lock()
+		defer cluster.mutex.Unlock()
+		require.Equal(t, 1, cluster.routeRequestCount)
+	})
 }

@@ -56,7 +56,7 @@ type routeQuery struct {
 
 // makeRefreshQuery asks for what the client's view lacks, unless that is all routes of a large cluster.
 func (client *Client) makeRefreshQuery() routeQuery {
-	return routeQuery{cursor: client.binding.Load().routeCursor.Load(), maxRouteCount: client.options.maxRouteCount}
+	return routeQuery{cursor: client.binding.Load().routeCursor.Load(), maxRouteCount: listingFactor * client.options.maxRouteCount}
 }
 
 // fetchRouteChanges updates the client's view. After a failure the view stays as it is.

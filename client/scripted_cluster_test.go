@@ -35,6 +35,9 @@ type scriptedCluster struct {
 	// silentNode answers no request for routes, and silentPollCount counts those on its stream.
 	silentNode, silentPollCount uint32
 	followerRefusalCount        int
+	// Each of routeRequestCount calls of GetRoutes takes routeDelay.
+	routeRequestCount int
+	routeDelay        time.Duration
 	// deposedNode knows of no leader and of no later term, and refuses every request on its stream.
 	deposedNode uint32
 	// writes holds the writes that reached script.
@@ -112,6 +115,11 @@ func (cluster *scriptedCluster) getRoutes() []*pb.Route {
 
 func (node *scriptedNode) GetRoutes(ctx context.Context, _ *pb.GetRoutesRequest) (*pb.GetRoutesResponse, error) {
 	cluster := node.cluster
+	cluster.mutex.Lock()
+	cluster.routeRequestCount++
+	delay := cluster.routeDelay
+	cluster.mutex.Unlock()
+	time.Sleep(delay)
 	cluster.mutex.Lock()
 	if node.id == cluster.silentNode {
 		cluster.mutex.Unlock()
