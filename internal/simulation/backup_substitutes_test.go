@@ -14,7 +14,12 @@ import (
 	"github.com/wilvane/tidemark/internal/version"
 )
 
-func (machine *machine) hasWriteFault() bool { return machine.node.Backups.GetStats().HasWriteFault }
+// hasWriteFault reports whether the node has responded to a fault of the repository. Without substitutes, only its restriction counts.
+func (machine *machine) hasWriteFault() bool {
+	running := machine.node
+	return !running.Liveness.CanLead(machine.id) ||
+		version.SubstituteWriters.IsEnabled(running.Directory.GetClusterVersion()) && running.Backups.GetStats().HasWriteFault
+}
 
 // runWithEachFaultResponse runs test on a scheduled source whose faulty nodes hand over, and on one whose nodes name substitutes.
 func runWithEachFaultResponse(t *testing.T, test func(*testing.T, *backupCluster)) {
