@@ -12,7 +12,12 @@ func TestLeaderPollsItsLazyFollowersOnlyIfANeighborIsLate(t *testing.T) {
 	leader, _ := cluster.findLeader("a")
 	cluster.requireSuccess(leader, newCutoffRequest("a", "z")) // The leader learns the rejoin checksums.
 	cluster.world.RunFor(time.Second)
-	commit := cluster.requireSuccess(leader, newPuts("a")).Write.CommitTimestamp
+	var commit uint64
+	for isHedged := true; isHedged; { // A hedge would make a third follower prompt.
+		hedgeCount := leader.Store.GetStats().Replicas.Hedges
+		commit = cluster.requireSuccess(leader, newPuts("a")).Write.CommitTimestamp
+		isHedged = leader.Store.GetStats().Replicas.Hedges > hedgeCount
+	}
 	countCutoffCalls := func() uint64 {
 		startCount, startTime := leader.Endpoint.GetStats().CallCount, cluster.world.GetMonotonicTime()
 		require.GreaterOrEqual(t, cluster.requireSuccess(leader, newCutoffRequest("a", "z")).GetTimestamp.GetTimestamp(), commit)

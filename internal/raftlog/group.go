@@ -42,10 +42,16 @@ type Group struct {
 
 // Append atomically sets the hard state and adds consecutive entries, replacing any at or above
 // the first one's index. They are readable at once, and their data must not be modified.
-// lowestTimestamp is
-// the lowest timestamp of a version in them, or zero if they hold none.
+// lowestTimestamp is the lowest timestamp of a version in them, or zero if they hold none.
 // Without entries, Append starts no write until Sync is called.
 func (group *Group) Append(entries []raft.Entry, state HardState, lowestTimestamp hlc.Timestamp) {
+	if group.AppendLazily(entries, state, lowestTimestamp); len(entries) > 0 {
+		group.log.requestWrite()
+	}
+}
+
+// AppendLazily is Append, but never starts a write.
+func (group *Group) AppendLazily(entries []raft.Entry, state HardState, lowestTimestamp hlc.Timestamp) {
 	record := group.makeStateRecord(state)
 	if len(entries) == 0 {
 		group.writeRecord(&record, nil, 0)
@@ -58,7 +64,6 @@ func (group *Group) Append(entries []raft.Entry, state HardState, lowestTimestam
 	}
 	record.PreviousIndex, record.PreviousTerm = previousIndex, group.getTerm(previousIndex)
 	group.writeRecord(&record, entries, lowestTimestamp)
-	group.log.requestWrite()
 }
 
 // ReplaceState is Append for a group that never has entries. It replaces the record of the previous call if that still ends the

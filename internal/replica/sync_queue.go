@@ -18,6 +18,8 @@ type syncQueue struct {
 	// lazyReplicas join the next sync. lazyTimer is set unless there are none.
 	lazyReplicas replicaQueue
 	lazyTimer    env.Timer
+	// busyEndTime is maxLazySyncDelay after the last sync that a commit needed.
+	busyEndTime time.Duration
 	// These are bound once, to avoid an allocation for each sync.
 	finishSyncFunc, syncLazyReplicasFunc func()
 }
@@ -34,11 +36,15 @@ func (queue *syncQueue) initialize(host *Host) {
 // requestSync makes the next startSync cover replica, or a later one if no commit waits for its entries.
 func (queue *syncQueue) requestSync(replica *Replica) {
 	if !replica.isLazy {
+		queue.busyEndTime = queue.host.Loop.GetCycleTime() + maxLazySyncDelay
 		queue.addReplica(replica)
 	} else if queue.lazyReplicas.addReplica(replica) {
 		queue.lazyTimer = queue.host.Loop.Schedule(maxLazySyncDelay, queue.syncLazyReplicasFunc)
 	}
 }
+
+// expectsSync reports whether syncs are so frequent that a lazy append will probably share one.
+func (queue *syncQueue) expectsSync() bool { return queue.host.Loop.GetCycleTime() < queue.busyEndTime }
 
 func (queue *syncQueue) addReplica(replica *Replica) {
 	if replica.raft.StartSync() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/transport"
@@ -104,6 +105,27 @@ func TestHedgeAsksOneFollowerUntilTheLateNeighborAnswers(t *testing.T) {
 		messageCounts, _ = sendRequests(requestCount)
 		require.Less(t, messageCounts[substitute.id], requestCount/4, name)
 	}
+}
+
+func TestLazyAppendsShareTheSyncsOfAnotherShard(t *testing.T) {
+	const roundCount = 100
+	cluster := startTestClusterWithMemory(t, 5, 64<<20)
+	leader := cluster.waitForLeader()
+	lazy := cluster.nodes[int(leader.id+1)%5]
+	cluster.runOperation(leader, func(done func(*pb.Error)) {
+		leader.store.Split(testShardID, [][]byte{[]byte("m")}, []identity.ShardID{3}, done)
+	})
+	cluster.world.RunFor(time.Second)
+	leader.process.Post(func() { require.Nil(t, leader.store.TransferLeader(3, lazy.id)) })
+	cluster.world.RunFor(time.Second)
+	syncCount := lazy.store.log.GetStats().SyncCount
+	for range roundCount {
+		require.NotNil(t, cluster.sendRequest(lazy, cluster.makePut("z", "value"), time.Second).GetWrite())
+		// The entry exceeds what a leader holds back, and what a connection delays.
+		require.NotNil(t, cluster.sendRequest(leader, cluster.makePut("a", makeIncompressibleValue(70<<10)), time.Second).GetWrite())
+		cluster.world.RunFor(5 * time.Millisecond)
+	}
+	require.Less(t, lazy.store.log.GetStats().SyncCount-syncCount, uint64(roundCount*3/2))
 }
 
 func TestLazyAppendsWaitForASync(t *testing.T) {

@@ -337,6 +337,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A hold that keeps none of a purge's rows can keep its receipt from being erased](later-hold-blocks-bound-erasure.md) | fixed |
 | [A later merge ends the wait for a watermark step, so the purged bound stays after `erased`](later-merge-keeps-bound.md) | fixed |
 | [A latest read fails with BELOW_GC_THRESHOLD after a long stall](latest-read-below-gc-threshold.md) | fixed |
+| [A lazy append still starts a log write at once](lazy-appends-start-a-sync.md) | fixed |
 | [After a change of the directory's leader, `verify` fails for files that have expired](leader-change-fails-verify.md) | fixed |
 | [With a short `--every`, changes of the directory's leader kept the last keys from getting a base](leader-changes-starve-last-keys.md) | fixed |
 | [Changes of the directory's leader kept the last keys of a large shard from getting a base](leader-changes-starve-shard-suffix.md) | fixed |
