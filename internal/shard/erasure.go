@@ -61,30 +61,39 @@ func summarizeValues(commands []byte) valueSummary {
 		var encoding byte
 		var body []byte
 		encoding, body, commands, _ = cutCommand(commands)
-		if encoding == encodingPlainWrite || findField(body, commandWriteField) != nil ||
-			findField(body, commandSplitField) != nil || findField(body, commandSetGCPolicyField) != nil {
+		if encoding == encodingPlainWrite {
 			summary.hasWrite = true
-		} else if field := findField(body, commandPrepareField); field != nil {
-			summary.lowerWatermark(field, preparePendingTimestampField)
-		} else if field := findField(body, commandLoadField); field != nil {
-			summary.lowerWatermark(field, loadFilterTimestampField)
-		} else if field := findField(body, commandRestoreField); field != nil {
-			if restore, _ := protowire.ConsumeBytes(field); findField(restore, restoreRecordsField) != nil {
-				summary.lowerWatermark(field, restoreTimestampField)
-			}
-		} else if field := findField(body, commandMergeStepField); field != nil {
-			summary.hasWrite = true
-			if step, _ := protowire.ConsumeBytes(field); findField(step, mergeStepWatermarkField) != nil {
-				summary.lowerWatermark(field, mergeStepWatermarkField)
-			}
-		} else {
-			order, _ := protowire.ConsumeBytes(findField(body, commandOrderField))
-			summary.addCounters(findField(order, orderResolveField), resolveCommitField)
-			summary.addCounters(findField(body, commandResolveField), resolveCommitField)
-			summary.addCounters(findField(body, commandDecideField), decideCommitField)
+		} else if kind, _, size := protowire.ConsumeTag(body); size > 0 { // A Command has one field.
+			summary.addCommand(kind, body[size:])
 		}
 	}
 	return summary
+}
+
+// addCommand takes the number and the length-prefixed message of a Command's field.
+func (summary *valueSummary) addCommand(kind protowire.Number, field []byte) {
+	switch message, _ := protowire.ConsumeBytes(field); kind {
+	case commandWriteField, commandSplitField, commandSetGCPolicyField:
+		summary.hasWrite = true
+	case commandPrepareField:
+		summary.lowerWatermark(field, preparePendingTimestampField)
+	case commandLoadField:
+		summary.lowerWatermark(field, loadFilterTimestampField)
+	case commandRestoreField:
+		if findField(message, restoreRecordsField) != nil {
+			summary.lowerWatermark(field, restoreTimestampField)
+		}
+	case commandMergeStepField:
+		if summary.hasWrite = true; findField(message, mergeStepWatermarkField) != nil {
+			summary.lowerWatermark(field, mergeStepWatermarkField)
+		}
+	case commandOrderField:
+		summary.addCounters(findField(message, orderResolveField), resolveCommitField)
+	case commandResolveField:
+		summary.addCounters(field, resolveCommitField)
+	case commandDecideField:
+		summary.addCounters(field, decideCommitField)
+	}
 }
 
 // addCounters applies the commit timestamp of a length-prefixed Decide or Resolve, which may be nil, if that has counters.
