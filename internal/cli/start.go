@@ -38,7 +38,7 @@ func newSettingsFlags(config *server.Config, logLevel *slog.Level) *pflag.FlagSe
 	addDuration(&config.ErasureDeadline, "erasure-deadline", 24*time.Hour, "deleted data leaves every disk within this time")
 	addDuration(&config.MaxClockOffset, "max-clock-offset", 500*time.Millisecond, "a node whose clock is further from its peers' does not lead")
 	addDuration(&config.SlowRequestThreshold, "slow-request-threshold", 250*time.Millisecond, "log the stages of requests that take this long; 0 logs none")
-	addDuration(&config.CycleInterval, "cycle-interval", 2*time.Millisecond, "under load, batch work for up to this long to save CPU; 0 gives the lowest latency")
+	addDuration(&config.CycleInterval, "cycle-interval", 2*time.Millisecond, "scales how long a loaded node batches work to save CPU; 0 gives the lowest latency")
 	addDuration(&config.Tuning.RepairDelay, "repair-delay", directory.DefaultRepairDelay, "rebuild an unreachable node's replicas elsewhere after this time")
 	config.BackupBytesPerSecond = backup.DefaultBytesPerSecond
 	flags.Var((*sizeFlag)(&config.BackupBytesPerSecond), "backup-rate", "the most that this node reads per second for the bases of backups")

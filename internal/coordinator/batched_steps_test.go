@@ -30,7 +30,7 @@ func (cluster *testCluster) getLeaderReplica(key string) *replica.Replica {
 
 func TestStepsOfPlainCrossShardWritesShareEntries(t *testing.T) {
 	const writeCount = 20
-	cluster, homeLeader := startBatchingCluster(t, 100*time.Millisecond)
+	cluster, homeLeader := startBatchingCluster(t, 300*time.Millisecond) // A tick is 100 ms.
 	homeIndex, participantIndex := cluster.getLeaderReplica("a").GetState().AppliedIndex, cluster.getLeaderReplica("z").GetState().AppliedIndex
 	var waits []func() *pb.Response
 	for index := range writeCount {
@@ -70,19 +70,13 @@ func TestBlockedReadDoesNotWaitForTheBatchOfAResolution(t *testing.T) {
 	require.NotZero(t, blockedCount)
 }
 
-func TestSeveralWaitingStepsCloseTheBatchesWithTheNextRead(t *testing.T) {
-	const batchInterval = 400 * time.Millisecond
-	for writeCount, isExpedited := range map[int]bool{2: false, 3: true} {
-		cluster, homeLeader := startBatchingCluster(t, batchInterval)
-		participantLeader, _ := cluster.findLeader("z")
-		cluster.requireSuccess(participantLeader, newPuts("z"))
-		cluster.requireSuccess(participantLeader, newPuts("z")) // A batch interval has just begun.
-		for index := range writeCount {
-			cluster.startRequest(homeLeader, newPuts(fmt.Sprint("a", index), fmt.Sprint("z", index)))
-		}
-		cluster.world.RunFor(batchInterval / 10)
-		cluster.requireSuccess(participantLeader, &pb.Request{Get: &pb.GetRequest{Key: []byte("z")}})
-		cluster.world.RunFor(batchInterval / 10)
-		require.Equal(t, isExpedited, len(cluster.getLeaderReplica("z").GetState().Prepared) > 0, "%d writes", writeCount)
-	}
+func TestAwaitedStepsWaitOnlyForATick(t *testing.T) {
+	const batchInterval = 600 * time.Millisecond
+	cluster, homeLeader := startBatchingCluster(t, batchInterval)
+	participantLeader, _ := cluster.findLeader("z")
+	cluster.requireSuccess(participantLeader, newPuts("z"))
+	cluster.requireSuccess(participantLeader, newPuts("z")) // A batch interval has just begun.
+	cluster.startRequest(homeLeader, newPuts("a", "z"))
+	cluster.world.RunFor(batchInterval / 2)
+	require.NotEmpty(t, cluster.getLeaderReplica("z").GetState().Prepared)
 }

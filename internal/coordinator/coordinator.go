@@ -104,7 +104,6 @@ type Coordinator struct {
 	backoffCount      int
 	voterPolls        voterPollState
 	nextCutoffLogTime time.Duration
-	delegatedPolls    []delegatedPoll
 	openSpanPolls     map[spanPollKey]*spanPoll
 	// isUnavailable holds the shards of markUnavailable.
 	isUnavailable  map[identity.ShardID]bool

@@ -246,10 +246,6 @@ func (polled *polledShard) hasQuorum() bool {
 func (coordinator *Coordinator) handleFloorRequest(_ identity.NodeID, request *coordinatorpb.FloorRequest,
 	respond func(*coordinatorpb.FloorResponse),
 ) {
-	if request.IsDelegated {
-		coordinator.queueDelegatedPoll(delegatedPoll{request, respond})
-		return
-	}
 	voters, floor, shardCount := coordinator.options.Store.Voters, hlc.Timestamp(request.Floor), len(request.Shards)/2
 	voters.Host.RaiseFloor(floor)
 	response := &coordinatorpb.FloorResponse{

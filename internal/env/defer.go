@@ -1,5 +1,7 @@
 package env
 
+import "slices"
+
 // DeferQueue holds the deferred callbacks of a Loop implementation. The zero value is empty.
 type DeferQueue struct {
 	callbacks [PhaseCount][]func()
@@ -16,12 +18,12 @@ func (queue *DeferQueue) HasCallback(phase Phase) bool {
 	return phase < PhaseCount && len(queue.callbacks[phase]) > 0
 }
 
-// Pop removes the first callback of the earliest phase that has one, except skippedPhase, which may be
+// Pop removes the first callback of the earliest phase that has one, except skippedPhases, which may include
 // PhaseCount. It returns nil if none has.
-func (queue *DeferQueue) Pop(skippedPhase Phase) func() {
+func (queue *DeferQueue) Pop(skippedPhases ...Phase) func() {
 	for phase := range PhaseCount {
 		callbacks, index := queue.callbacks[phase], queue.nextIndex[phase]
-		if index == len(callbacks) || phase == skippedPhase {
+		if index == len(callbacks) || slices.Contains(skippedPhases, phase) {
 			continue
 		}
 		callback := callbacks[index]

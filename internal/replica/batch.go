@@ -11,9 +11,6 @@ import (
 // maxBatchBytes is the size at which a batch of commands becomes an entry before the cycle ends.
 const maxBatchBytes = 512 << 10
 
-// minExpeditedStepCount is rarely reached while so few writes cross shards that they do not set the 99th percentile.
-const minExpeditedStepCount = 3
-
 type fullBatch struct {
 	builder   shard.EntryBuilder
 	proposals []proposal
@@ -57,14 +54,6 @@ func (replica *Replica) scheduleBatch(urgency Urgency) {
 		replica.requestTick()
 	case host.batchingLeaders.addReplica(replica):
 		host.Loop.Defer(env.PhaseBatch, host.closeBatchesFunc)
-	}
-}
-
-// countAwaitedStep follows the batching of a step that a client waits for. Such a write takes two batches, so once
-// enough steps share the cost, all batches of the node close with its next tick that has reads.
-func (host *Host) countAwaitedStep() {
-	if host.awaitedStepCount++; host.awaitedStepCount == minExpeditedStepCount {
-		host.RunWithNextRequests(host.closeBatchesFunc)
 	}
 }
 

@@ -17,8 +17,6 @@ const (
 // hostQueues is the work that waits for a phase of the cycle or for a timer.
 type hostQueues struct {
 	batchingLeaders replicaQueue
-	// awaitedStepCount counts the Prepare and Decide commands in their batches.
-	awaitedStepCount int
 	// throttledLeaders wait for the backlog's limit.
 	throttledLeaders  replicaQueue
 	deferringReplicas [deferralPhaseCount]replicaQueue
@@ -40,10 +38,7 @@ func (host *Host) initializeQueues() {
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
 	host.throttledLeaders.membershipBit, host.batchingLeaders.membershipBit = 8, 128
 	host.activeReplicas.membershipBit = 1 << 15
-	host.closeBatchesFunc = func() {
-		host.awaitedStepCount = 0
-		host.batchingLeaders.drainReplicas((*Replica).closeBatch)
-	}
+	host.closeBatchesFunc = func() { host.batchingLeaders.drainReplicas((*Replica).closeBatch) }
 	for phase := range host.deferringReplicas {
 		host.deferringReplicas[phase] = replicaQueue{membershipBit: 256, prefetchGroup: PrefetchReplicas}
 		host.holdingLeaders[phase] = replicaQueue{membershipBit: 1024 << phase, prefetchGroup: PrefetchReplicas}

@@ -40,7 +40,7 @@ type Config struct {
 	MemoryBytes int64
 
 	History, ErasureDeadline, MaxClockOffset time.Duration
-	// CycleInterval is the longest time between event loop cycles under load.
+	// CycleInterval scales the ticks and batches of a loaded event loop.
 	CycleInterval time.Duration
 	// SlowRequestThreshold is the duration from which a request is logged. Zero logs none.
 	SlowRequestThreshold time.Duration

@@ -4,8 +4,6 @@ package version
 const (
 	// LeaderPlacement lets one node of a cell claim all of its leaderships.
 	LeaderPlacement Gate = 7
-	// DelegatedFloorPolls lets the leader of a participant run the floor poll of a cross-shard write.
-	DelegatedFloorPolls Gate = 7
 	// CounterGroups lets cross-shard writes that add to one counter share a round.
 	CounterGroups Gate = 7
 	// BoundedTables divides a sorted run into table files of bounded size.

@@ -1588,9 +1588,7 @@ type FloorRequest struct {
 	// Respond only once the floor is durable.
 	WaitsForSync bool `protobuf:"varint,4,opt,name=waits_for_sync,json=waitsForSync,proto3" json:"waits_for_sync,omitempty"`
 	// The keys of a latest read.
-	ReadSpan *tidemarkpb.Span `protobuf:"bytes,5,opt,name=read_span,json=readSpan,proto3" json:"read_span,omitempty"`
-	// With is_commit: poll a quorum of each shard, which the recipient leads, and set only is_confirmed.
-	IsDelegated   bool `protobuf:"varint,6,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	ReadSpan      *tidemarkpb.Span `protobuf:"bytes,5,opt,name=read_span,json=readSpan,proto3" json:"read_span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1660,13 +1658,6 @@ func (x *FloorRequest) GetReadSpan() *tidemarkpb.Span {
 	return nil
 }
 
-func (x *FloorRequest) GetIsDelegated() bool {
-	if x != nil {
-		return x.IsDelegated
-	}
-	return false
-}
-
 // FloorResponse has lists that parallel the shards. They are empty if the node's log has no space for the floor.
 type FloorResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1676,7 +1667,6 @@ type FloorResponse struct {
 	IsDurable bool     `protobuf:"varint,3,opt,name=is_durable,json=isDurable,proto3" json:"is_durable,omitempty"`
 	// For read_span: the two results of Replica.GetReadBounds, for each leader only.
 	ReadBounds    []uint64 `protobuf:"fixed64,4,rep,packed,name=read_bounds,json=readBounds,proto3" json:"read_bounds,omitempty"`
-	IsConfirmed   bool     `protobuf:"varint,5,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1737,13 +1727,6 @@ func (x *FloorResponse) GetReadBounds() []uint64 {
 		return x.ReadBounds
 	}
 	return nil
-}
-
-func (x *FloorResponse) GetIsConfirmed() bool {
-	if x != nil {
-		return x.IsConfirmed
-	}
-	return false
 }
 
 // Probe asks for the route of one key, and returns it.
@@ -1965,22 +1948,20 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2%.tidemark.coordinator.v1.ShardRequestR\brequests\x12&\n" +
 	"\x0frelayed_node_id\x18\x02 \x01(\rR\rrelayedNodeId\"V\n" +
 	"\x0eVoterResponses\x12D\n" +
-	"\tresponses\x18\x01 \x03(\v2&.tidemark.coordinator.v1.ShardResponseR\tresponses\"\xd2\x01\n" +
+	"\tresponses\x18\x01 \x03(\v2&.tidemark.coordinator.v1.ShardResponseR\tresponses\"\xaf\x01\n" +
 	"\fFloorRequest\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x06R\x05floor\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\x04R\x06shards\x12\x1b\n" +
 	"\tis_commit\x18\x03 \x01(\bR\bisCommit\x12$\n" +
 	"\x0ewaits_for_sync\x18\x04 \x01(\bR\fwaitsForSync\x12.\n" +
-	"\tread_span\x18\x05 \x01(\v2\x11.tidemark.v1.SpanR\breadSpan\x12!\n" +
-	"\fis_delegated\x18\x06 \x01(\bR\visDelegated\"\xad\x01\n" +
+	"\tread_span\x18\x05 \x01(\v2\x11.tidemark.v1.SpanR\breadSpan\"\x8a\x01\n" +
 	"\rFloorResponse\x12\x1c\n" +
 	"\tchecksums\x18\x01 \x03(\x06R\tchecksums\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x03(\bR\bisLeader\x12\x1d\n" +
 	"\n" +
 	"is_durable\x18\x03 \x01(\bR\tisDurable\x12\x1f\n" +
 	"\vread_bounds\x18\x04 \x03(\x06R\n" +
-	"readBounds\x12!\n" +
-	"\fis_confirmed\x18\x05 \x01(\bR\visConfirmed\"\x86\x01\n" +
+	"readBounds\"\x86\x01\n" +
 	"\x05Probe\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\tis_system\x18\x02 \x01(\bR\bisSystem\x12(\n" +

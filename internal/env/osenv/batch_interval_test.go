@@ -21,5 +21,5 @@ func TestLoopsWithShortTicksShareTheFirstBatchOfAPeriod(t *testing.T) {
 		return offsetsMs
 	}
 	require.Equal(t, []float64{0, 3, 5.5, 8}, listBatchOffsets(0))
-	require.Equal(t, []float64{0, 8}, listBatchOffsets(1))
+	require.Equal(t, []float64{0, 8}, listBatchOffsets(len(paces)-1))
 }

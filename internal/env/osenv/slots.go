@@ -12,10 +12,11 @@ const (
 )
 
 // slotPlan limits the cycles that events start between two ticks. Regular slots are evenly spaced, and serve peers and
-// writes. Urgent slots follow a cycle at once, but only while a read waits.
+// writes. Urgent slots follow a cycle at once, but only while a read waits. Immediate slots come first, and delay no event.
 type slotPlan struct {
-	interval, spacing time.Duration
-	urgentCount       int
+	interval, spacing           time.Duration
+	urgentCount, immediateCount int
+	hasImmediateSlots           bool
 }
 
 // newSlotPlan follows a tick with requestCount requests.
@@ -30,6 +31,10 @@ func (plan *slotPlan) hasSlots() bool { return plan.spacing < plan.interval }
 
 // takeSlot returns the earliest start of the cycle after that from startTime to endTime. It is at most nextTickTime.
 func (plan *slotPlan) takeSlot(startTime, endTime, nextTickTime time.Duration, isUrgent bool) time.Duration {
+	if plan.immediateCount > 0 {
+		plan.immediateCount--
+		return startTime
+	}
 	if isUrgent && plan.urgentCount > 0 && endTime+2*replyDelay < nextTickTime {
 		plan.urgentCount--
 		return endTime + replyDelay

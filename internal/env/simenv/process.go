@@ -163,6 +163,14 @@ func (process *Process) GetBusyTime() time.Duration {
 // SetBatchInterval makes env.PhaseBatch run once per interval, as in a loaded node. Zero runs it in every cycle.
 func (process *Process) SetBatchInterval(interval time.Duration) { process.batchInterval = interval }
 
+// ExpediteBatch implements env.Loop.
+func (process *Process) ExpediteBatch() {
+	const ticksPerBatch = 3
+	if tickInterval := process.batchInterval / ticksPerBatch; tickInterval > 0 {
+		process.nextBatchTime = min(process.nextBatchTime, process.world.now.Truncate(tickInterval)+tickInterval)
+	}
+}
+
 // SetTaskLatency sets the delay between the submission and the execution of a task of class.
 func (process *Process) SetTaskLatency(class env.TaskClass, latency Latency) {
 	process.taskLatencies[class] = latency

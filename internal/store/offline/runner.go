@@ -28,6 +28,9 @@ func (runner *Runner) GetCycleTime() time.Duration { return runner.GetMonotonicT
 // ShouldDelegate implements env.Loop.
 func (*Runner) ShouldDelegate() bool { return false }
 
+// ExpediteBatch implements env.Loop.
+func (*Runner) ExpediteBatch() {}
+
 // GetMachineBoot implements env.Loop.
 func (*Runner) GetMachineBoot() env.MachineBoot { return env.MachineBoot{} }
 

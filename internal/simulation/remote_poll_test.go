@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/transport"
 )
 
 // runRemoteCommitScenario is runCommitScenario with separate clocks, and a home leader that has no replica of the participant.
@@ -29,25 +27,17 @@ func runRemoteCommitScenario(t *testing.T, script func(commitScenario)) {
 	}
 }
 
-func TestDelegatedPollOrdersTheCallsAfterAnAnswer(t *testing.T) {
+func TestPollOfARemoteShardOrdersTheCallsAfterAnAnswer(t *testing.T) {
 	runRemoteCommitScenario(t, func(scenario commitScenario) {
-		polledNodes := map[identity.NodeID]bool{}
-		scenario.world.AddInterceptor(func(from, to identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
-			if from == scenario.home.id && isFloorRequest(channel, payload) {
-				polledNodes[to] = true
-			}
-			return 0, false
-		})
 		scenario.dropOrders()
 		commit := scenario.requireAnswer(scenario.startCall(scenario.home, newCrossShardPut("value")), time.Second).Write.CommitTimestamp
-		require.Equal(scenario.t, map[identity.NodeID]bool{scenario.participant.id: true}, polledNodes)
 		cutoff := &pb.GetTimestampRequest{Spans: []*pb.Span{makeKeySpan(9, 10)}, CutoffTimeoutNanoseconds: uint64(5 * time.Second)}
 		require.GreaterOrEqual(scenario.t, scenario.serveOnGateway(scenario.participant, &pb.Request{GetTimestamp: cutoff}).GetTimestamp.GetTimestamp(), commit)
 		require.Greater(scenario.t, scenario.servePut(scenario.participant, participantKeyIndex), commit)
 	})
 }
 
-func TestDelegatedPollNeedsAQuorum(t *testing.T) {
+func TestPollOfARemoteShardNeedsAQuorum(t *testing.T) {
 	runRemoteCommitScenario(t, func(scenario commitScenario) {
 		removeFault := scenario.dropOrders(scenario.machines[0], scenario.machines[3], scenario.machines[4])
 		write := scenario.startCall(scenario.home, newCrossShardPut("value"))
