@@ -80,3 +80,18 @@ func TestAwaitedStepsWaitOnlyForATick(t *testing.T) {
 	cluster.world.RunFor(batchInterval / 2)
 	require.NotEmpty(t, cluster.getLeaderReplica("z").GetState().Prepared)
 }
+
+func TestDecisionJoinsTheBatchOfItsWrite(t *testing.T) {
+	const batchInterval = 600 * time.Millisecond
+	cluster, homeLeader := startBatchingCluster(t, batchInterval)
+	cluster.requireSuccess(homeLeader, newPuts("a"))
+	cluster.requireSuccess(homeLeader, newPuts("a")) // A batch interval has just begun.
+	participantLeader, _ := cluster.findLeader("z")
+	require.NotSame(t, homeLeader, participantLeader)
+	home, startTime := cluster.getLeaderReplica("a"), cluster.world.GetMonotonicTime()
+	startIndex := home.GetState().AppliedIndex
+	commit := cluster.requireSuccess(homeLeader, newPuts("a", "z")).Write.CommitTimestamp
+	require.Equal(t, startIndex+1, home.GetState().AppliedIndex)
+	require.Less(t, cluster.world.GetMonotonicTime()-startTime, batchInterval*5/6)
+	require.Equal(t, map[string]uint64{"a": commit, "z": commit}, cluster.scanTimestamps(homeLeader))
+}

@@ -9,7 +9,8 @@ import (
 )
 
 // The participants of a plain write prepare while its home shard logs it, which saves a log round. If that entry is lost or
-// refused, each participant discards its part when it asks for the decision.
+// refused, each participant discards its part when it asks for the decision. If they answer while the write still waits for its
+// batch, the Decide joins that batch, and the home shard needs only one round.
 
 // earlyPrepare is the state of a commit whose write the home shard has not applied yet.
 type earlyPrepare struct {
@@ -33,10 +34,10 @@ func (coordinator *Coordinator) observeCrossShardProposal(shardID identity.Shard
 	commit.early = new(earlyPrepare)
 	commit.prepareParts(uint64(state.HighestTimestamp), state.Descriptor, func(highestPrepare hlc.Timestamp, failure *pb.Error) {
 		resume := func() { commit.finishEarlyPrepare(highestPrepare, failure) }
-		if commit.early != nil {
-			commit.early.resume = resume
-		} else {
+		if commit.early == nil || failure == nil && coordinator.options.Store.IsWriteBatched(shardID, id) {
 			resume()
+		} else {
+			commit.early.resume = resume
 		}
 	})
 	return func(response *pb.Response) {

@@ -1,11 +1,15 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 // maxBatchBytes is the size at which a batch of commands becomes an entry before the cycle ends.
@@ -55,6 +59,32 @@ func (replica *Replica) scheduleBatch(urgency Urgency) {
 	case host.batchingLeaders.addReplica(replica):
 		host.Loop.Defer(env.PhaseBatch, host.closeBatchesFunc)
 	}
+}
+
+// FindBatchedWrite returns the cross-shard write id if the leader has accepted it, and has not made its entry. Otherwise it returns nil.
+func (replica *Replica) FindBatchedWrite(id tombstone.RequestID) *pb.WriteRequest {
+	if leadership := replica.leadership; leadership != nil && leadership.proposer.unapplied.containsID(id) {
+		for index := range leadership.proposer.batched {
+			if batched := &leadership.proposer.batched[index]; batched.isCrossShard && batched.id == id {
+				return batched.write
+			}
+		}
+	}
+	return nil
+}
+
+// findDecidedWrite returns the write of decide, which may be nil, if that is pending or batched. It refuses a Decide whose write is
+// in an unapplied entry: the shard may refuse that write, and a retry with other parts could then precede the Decide.
+func (replica *Replica) findDecidedWrite(decide *shardpb.Decide) (*pb.WriteRequest, *pb.Error) {
+	if decide == nil {
+		return nil, nil
+	}
+	id := shardpb.ConvertRequestID(decide.Id)
+	write := cmp.Or(replica.state.FindPending(id).GetRequest(), replica.FindBatchedWrite(id))
+	if write == nil && replica.leadership.proposer.unapplied.containsID(id) {
+		return nil, replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "has yet to apply the write with sequence %d", id.Sequence)
+	}
+	return write, nil
 }
 
 // expediteResolutions ends the wait of the batched commands, because one may resolve a part that blocks a read.

@@ -20,13 +20,16 @@ func isPlainWriteWithin(request *pb.WriteRequest, maxBytes int) bool {
 		!request.IsExtended() && request.SizeVT() <= maxBytes
 }
 
-// IsBriefStep reports whether command continues a cross-shard write whose apply is short and cannot block.
+// HasBriefSteps reports whether the applies that decide and resolve write, which may be nil or a part, are short and cannot block.
+func HasBriefSteps(write *pb.WriteRequest) bool { return isPlainWriteWithin(write, maxBriefStepBytes) }
+
+// IsBriefStep reports whether command resolves or finishes a write for which HasBriefSteps holds.
 func (state *State) IsBriefStep(command *shardpb.Command) bool {
-	if id := cmp.Or(command.GetDecide().GetId(), command.GetFinish().GetId()); id != nil {
-		return isPlainWriteWithin(state.FindPending(shardpb.ConvertRequestID(id)).GetRequest(), maxBriefStepBytes)
+	if id := command.GetFinish().GetId(); id != nil {
+		return HasBriefSteps(state.FindPending(shardpb.ConvertRequestID(id)).GetRequest())
 	}
 	resolve := cmp.Or(command.GetOrder().GetResolve(), command.GetResolve())
-	return resolve != nil && isPlainWriteWithin(state.FindPrepared(shardpb.ConvertRequestID(resolve.Id)).GetPart(), maxBriefStepBytes)
+	return resolve != nil && HasBriefSteps(state.FindPrepared(shardpb.ConvertRequestID(resolve.Id)).GetPart())
 }
 
 // HasBatchedSteps reports whether the steps of the cross-shard write request wait for the batches of their shards. Any other

@@ -27,6 +27,12 @@ func (store *Store) StampAbove(id identity.ShardID, timestamp hlc.Timestamp) boo
 	return target != nil && target.StampAbove(timestamp)
 }
 
+// IsWriteBatched reports whether the next entry that this node makes as a shard's leader has the cross-shard write.
+func (store *Store) IsWriteBatched(id identity.ShardID, write tombstone.RequestID) bool {
+	target, _ := store.findReplica(id)
+	return target != nil && target.FindBatchedWrite(write) != nil
+}
+
 // MarkOrdered calls replica.Replica.MarkOrdered on the local replica of a shard, if there is one.
 func (store *Store) MarkOrdered(id identity.ShardID, write tombstone.RequestID) {
 	if target, _ := store.findReplica(id); target != nil {
