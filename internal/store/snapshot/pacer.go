@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wilvane/tidemark/internal/identity"
@@ -10,8 +11,9 @@ import (
 const (
 	// BaseBytesPerSecond is the rate that a node may send whatever the latencies, so that a repair always ends.
 	BaseBytesPerSecond = 64 << 20
-	// The rate changes by one step in each liveness.HeartbeatInterval: it rises by rateIncrease, or is halved.
-	rateIncrease = 8 << 20
+	// The rate changes by one step in each liveness.HeartbeatInterval. It rises by 1/increaseDivisor, or at least by minRateIncrease.
+	// One raised latency, which may be noise, takes a quarter of it, and each that follows a half.
+	increaseDivisor, minRateIncrease = 16, 8 << 20
 	// A latency is raised once it exceeds its reference by a half, plus latencyMargin.
 	latencyMargin = time.Millisecond
 	// After referenceLifetime without a chunk, the latencies are again those without snapshots.
@@ -33,8 +35,10 @@ type pacer struct {
 	nextSendTime, nextStepTime time.Duration
 	// references holds the recent latency of each node at its first chunk.
 	references map[identity.NodeID]time.Duration
-	// isCongested is set if a latency was raised since the last step.
+	// isCongested is set if the last step has found a raised latency.
 	isCongested bool
+	// nodes are those of the chunks since the last step, starting with the own.
+	nodes []identity.NodeID
 }
 
 // reserveSendTime returns when to send byteCount bytes between nodes.
@@ -43,27 +47,39 @@ func (pacer *pacer) reserveSendTime(now time.Duration, byteCount int, nodes ...i
 		pacer.references, pacer.bytesPerSecond, pacer.isCongested = map[identity.NodeID]time.Duration{}, 0, false
 	}
 	for _, node := range nodes {
-		current, recent := pacer.latencies.GetLatency(node)
 		if pacer.references[node] == 0 {
-			pacer.references[node] = recent
+			_, pacer.references[node] = pacer.latencies.GetLatency(node)
 		}
-		// An empty receiver has no load, so it may become as slow as the sender.
-		reference := max(pacer.references[node], pacer.references[nodes[0]])
-		pacer.isCongested = pacer.isCongested || current > reference*3/2+latencyMargin
+		if !slices.Contains(pacer.nodes, node) {
+			pacer.nodes = append(pacer.nodes, node)
+		}
 	}
 	if now >= pacer.nextStepTime {
-		next := pacer.bytesPerSecond + rateIncrease
-		if pacer.isCongested {
-			next = pacer.bytesPerSecond / 2
-		} else if now > pacer.nextSendTime { // The rate is not the limit.
-			next = pacer.bytesPerSecond
-		}
-		pacer.bytesPerSecond = min(max(next, BaseBytesPerSecond), pacer.maxBytesPerSecond)
-		pacer.nextStepTime, pacer.isCongested = now+liveness.HeartbeatInterval, false
+		pacer.adjustRate(now)
 	}
 	sendTime := max(pacer.nextSendTime, now)
 	pacer.nextSendTime = sendTime + time.Duration(int64(byteCount)*int64(time.Second)/pacer.bytesPerSecond)
 	return sendTime
+}
+
+// adjustRate takes one step. It reads each latency once, so that no sample counts twice.
+func (pacer *pacer) adjustRate(now time.Duration) {
+	rate, wasCongested := pacer.bytesPerSecond, pacer.isCongested
+	pacer.isCongested = slices.ContainsFunc(pacer.nodes, func(node identity.NodeID) bool {
+		current, _ := pacer.latencies.GetLatency(node)
+		// An empty receiver has no load, so it may become as slow as the sender.
+		return current > max(pacer.references[node], pacer.references[pacer.nodes[0]])*3/2+latencyMargin
+	})
+	switch {
+	case pacer.isCongested && wasCongested:
+		rate /= 2
+	case pacer.isCongested:
+		rate -= rate / 4
+	case now <= pacer.nextSendTime: // The rate is the limit.
+		rate += max(rate/increaseDivisor, minRateIncrease)
+	}
+	pacer.bytesPerSecond = min(max(rate, BaseBytesPerSecond), pacer.maxBytesPerSecond)
+	pacer.nextStepTime, pacer.nodes = now+liveness.HeartbeatInterval, pacer.nodes[:0]
 }
 
 // SetRateLimit replaces SenderOptions.BytesPerSecond.
