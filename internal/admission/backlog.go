@@ -14,7 +14,7 @@ const (
 	// Clients get credits once small requests have queued for creditDelay. A backlog ends when none has for backlogLifetime.
 	creditDelay, backlogLifetime = 100 * time.Millisecond, 200 * time.Millisecond
 	// The credits of all connections queue creditFactor windows, so that a client's round trip leaves the window no gap.
-	creditFactor, minCreditCount = 2, 2
+	creditFactor, minCreditCount = 2, 4
 	// MaxCountedBytes is the memory above which a request counts as only RequestOverheadBytes in Options.MaxQueuedBytes.
 	MaxCountedBytes = 2 << 20
 )
@@ -93,12 +93,18 @@ func (controller *Controller) GetStats() Stats {
 	}
 	return Stats{
 		Cutoff: classes[ClassCutoff], Purge: classes[ClassPurge], Small: classes[ClassSmall], LargeWrite: classes[ClassLargeWrite],
-		LongScan: classes[ClassLongScan], CreditCount: controller.GetCredit(),
+		LongScan: classes[ClassLongScan], CreditCount: controller.creditCount.Load(),
 	}
 }
 
-// GetCredit returns the number of requests that each connection should have waiting, or zero without a backlog. It is safe for concurrent use.
-func (controller *Controller) GetCredit() int64 { return controller.creditCount.Load() }
+// GetCredit returns the number of requests that source should have waiting. It is zero without a backlog, and for a source that
+// has under half as many: that one is light or distant, and a credit would keep it below its share. It is safe for concurrent use.
+func (controller *Controller) GetCredit(source *Source) int64 {
+	if credit := controller.creditCount.Load(); credit > 0 && 2*source.CountWaiters() >= credit {
+		return credit
+	}
+	return 0
+}
 
 // GetExpiryRefusal returns the response to a request whose timeout has passed. The caller must not change it.
 func (controller *Controller) GetExpiryRefusal() *pb.Response { return controller.expiryRefusal }
@@ -185,7 +191,7 @@ func (controller *Controller) dispatchRequests() {
 		controller.forwardedCost = 0
 		controller.requestDispatch()
 	}
-	if !controller.hasTimer && (hasWaiters || controller.GetCredit() > 0) {
+	if !controller.hasTimer && (hasWaiters || controller.creditCount.Load() > 0) {
 		controller.hasTimer = true
 		loop.Schedule(updateInterval, func() {
 			controller.hasTimer = false

@@ -27,7 +27,7 @@ type Options struct {
 	MaxLimit int64
 	// GetBusyTime returns the time for which the loop has run callbacks. It may be nil.
 	GetBusyTime func() time.Duration
-	// LacksCores reports whether the node's threads wait for cores, and LacksScanWorkers whether long scans wait for a worker. They may be nil.
+	// LacksCores reports whether the node's cores have no idle time, and LacksScanWorkers whether long scans wait for a worker. They may be nil.
 	LacksCores, LacksScanWorkers func() bool
 }
 
@@ -45,7 +45,7 @@ type Controller struct {
 	options Options
 	backlog
 
-	// needsWake is set while the end of a request may let a waiting one start. creditCount is the result of GetCredit.
+	// needsWake is set while the end of a request may let a waiting one start. creditCount is the credit of each source, or zero.
 	needsWake   atomic.Bool
 	creditCount atomic.Int64
 	_           [64]byte

@@ -102,13 +102,14 @@ func TestOverloadSlowsOnlyTheTenantThatCausesIt(t *testing.T) {
 	node.world.RunFor(duration - time.Second)
 	require.Greater(t, len(heavy.latencies)+1100*5, modelRate*6*95/100)
 	require.Positive(t, heavy.refusedCount)
-	require.Positive(t, node.controller.GetCredit())
+	require.Positive(t, node.controller.GetCredit(&node.sources[0]))
+	require.Zero(t, node.controller.GetCredit(&node.sources[1]))
 	node.world.RunFor(time.Second)
 	for name, load := range light {
 		require.Zero(t, load.refusedCount, name)
 		require.Less(t, load.getP99(), 2*targetDelay, name)
 	}
-	require.Zero(t, node.controller.GetCredit())
+	require.Zero(t, node.controller.GetStats().CreditCount)
 	require.Equal(t, 5*modelRate*6, len(heavy.latencies)+heavy.refusedCount)
 }
 

@@ -27,12 +27,20 @@ func (meter *stealMeter) getStolenShare() float64 {
 	return math.Float64frombits(meter.shareBits.Load())
 }
 
-func (meter *stealMeter) takeSample() {
+func readKernelStat() (procfs.Stat, error) {
 	fileSystem, err := procfs.NewDefaultFS()
 	if err != nil {
-		return
+		return procfs.Stat{}, err
 	}
-	stat, err := fileSystem.Stat()
+	return fileSystem.Stat()
+}
+
+func sumCoreTimes(stat procfs.CPUStat) float64 {
+	return stat.User + stat.Nice + stat.System + stat.IRQ + stat.SoftIRQ + stat.Steal + stat.Idle + stat.Iowait
+}
+
+func (meter *stealMeter) takeSample() {
+	stat, err := readKernelStat()
 	if err != nil {
 		return
 	}
@@ -42,10 +50,7 @@ func (meter *stealMeter) takeSample() {
 }
 
 func computeStolenShare(start, end procfs.CPUStat) float64 {
-	sumTimes := func(stat procfs.CPUStat) float64 {
-		return stat.User + stat.Nice + stat.System + stat.IRQ + stat.SoftIRQ + stat.Steal + stat.Idle + stat.Iowait
-	}
-	if totalTime := sumTimes(end) - sumTimes(start); totalTime > 0 {
+	if totalTime := sumCoreTimes(end) - sumCoreTimes(start); totalTime > 0 {
 		return min(max((end.Steal-start.Steal)/totalTime, 0), 1)
 	}
 	return 0

@@ -18,6 +18,6 @@ func TestSaturationFollowsTheLastInterval(t *testing.T) {
 		{1000, 60, false},
 	} {
 		meter.addSample(sample.runTime, sample.waitTime)
-		require.Equal(t, sample.isSaturated, meter.isSaturated.Load(), "sample %d", index)
+		require.Equal(t, sample.isSaturated, meter.isSaturated, "sample %d", index)
 	}
 }

@@ -130,7 +130,7 @@ func (node *modelNode) runLoop(ctx context.Context) {
 			answer()
 		}
 		for stream, responses := range node.responses {
-			_ = stream.Send(&pb.ResponseBatch{Responses: responses, Credit: uint32(node.controller.GetCredit())})
+			_ = stream.Send(&pb.ResponseBatch{Responses: responses, Credit: uint32(node.controller.GetCredit(&stream.source))})
 		}
 		clear(node.responses)
 		node.answers, node.cycleTime, node.busyTime = nil, 0, node.busyTime+node.cycleTime

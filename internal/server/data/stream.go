@@ -163,7 +163,7 @@ func (call *streamCall) queueResponse(response *pb.Response) {
 	}
 	isLocalRead := call.isDirect && (response.Scan != nil || response.Get != nil)
 	server.Budgets.Responses.ChargeBytes(&stream.account, stream.batches[len(stream.batches)-1].addResponse(call.tag, response, call.isDirect))
-	if credit := server.admission.GetCredit(); credit > 0 {
+	if credit := server.admission.GetCredit(&stream.source); credit > 0 {
 		stream.addCredit(credit)
 	}
 	if isLocalRead && !server.unflushed.hasReads.Load() {

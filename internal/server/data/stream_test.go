@@ -192,7 +192,7 @@ func BenchmarkStream(b *testing.B) {
 }
 
 func TestBacklogGivesAStreamACredit(t *testing.T) {
-	const requestCount = 30
+	const requestCount = 40
 	server, client := startStreamServer(t, 1<<30, func(_ *pb.Request, respond func(*pb.Response)) {
 		time.AfterFunc(20*time.Millisecond, func() { respond(&pb.Response{}) })
 	})
