@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -87,26 +88,26 @@ func TestLargeCallsWaitForTheirWindowUnlessItHasStalled(t *testing.T) {
 	require.Len(t, takeAllUnsent(&pending), 2)
 }
 
-func TestOverloadShedsOnlyTheLongestFlow(t *testing.T) {
-	const now = time.Minute
+func TestOverloadShedsTheLongestFlowAndThenTheOverdueCalls(t *testing.T) {
 	client := &Client{overload: overloadDetector{stepCount: growthStepCount}}
 	client.overload.backlogEndTime.Store(int64(time.Hour))
 	connection := &connection{client: client}
 	connection.pending.window.credit = 10
-	for index := range 1000 {
-		connection.pending.backlog.addCall(newTenantCall("heavy", 0))
-		if index%20 == 0 {
-			connection.pending.backlog.addCall(newTenantCall(string(rune('a'+index%7)), 0))
+	addCalls := func(count int, attemptTime time.Duration, getTenant func(index int) string) {
+		for index := range count {
+			added := newTenantCall(getTenant(index), 0)
+			added.attemptTime = attemptTime
+			connection.pending.backlog.addCall(added)
 		}
 	}
-	for range 100 {
-		recent := newTenantCall("heavy", 0)
-		recent.attemptTime = now
-		connection.pending.backlog.addCall(recent)
-	}
-	excess := connection.takeExcessCalls(now)
+	getHeavy := func(int) string { return "heavy" }
+	addCalls(50, 0, strconv.Itoa)
+	addCalls(1000, 0, getHeavy)
+	addCalls(100, maxUnsentTime, getHeavy)
+	excess := connection.takeExcessCalls(maxUnsentTime)
 	require.Len(t, excess, 1000)
 	for _, shed := range excess {
 		require.Equal(t, tuple.MustPack("heavy", "channel"), shed.retry.Span.Start)
 	}
+	require.Len(t, connection.takeExcessCalls(maxUnsentTime+1), 50)
 }

@@ -20,8 +20,9 @@ const (
 	backlogLifetime = time.Second
 	// In an overload, a call waits behind the node's credit, or else 1/queueDivisor of a window, but at least minUnsentLimit.
 	queueDivisor, minUnsentLimit = 8, 8
-	// No call fails before it has waited for maxUnsentTime, so the longest flow always remains longer than those that are served.
-	maxUnsentTime = 100 * time.Millisecond
+	// No call fails before minUnsentTime, so the longest flow remains longer than those that are served. A call whose turn comes
+	// after maxUnsentTime fails too, because the backlog may consist of thousands of short flows.
+	minUnsentTime, maxUnsentTime = 100 * time.Millisecond, 300 * time.Millisecond
 )
 
 // overloadDetector decides whether the calls that meet a backlog fail instead of waiting. It is safe for concurrent use.
@@ -125,14 +126,16 @@ func (connection *connection) takeExcessCalls(now time.Duration) (excess []*call
 	limit := connection.getUnsentLimit(now)
 	for _, queue := range [...]*fairQueue{&pending.backlog, &pending.largeCalls} {
 		for queue.GetCount() > limit {
-			longest, isRemoved := queue.PopLongestIf(func(oldest *call) bool { return now-oldest.attemptTime > maxUnsentTime })
-			if !isRemoved {
+			shed, isRemoved := queue.PopLongestIf(func(oldest *call) bool { return now-oldest.attemptTime > minUnsentTime })
+			if !isRemoved && now-queue.PeekNext().attemptTime <= maxUnsentTime {
 				break
+			} else if !isRemoved {
+				shed = queue.PopNext()
 			}
-			if longest.isSheddable() {
-				excess = append(excess, longest)
+			if shed.isSheddable() {
+				excess = append(excess, shed)
 			} else {
-				pending.retries.addCall(longest)
+				pending.retries.addCall(shed)
 			}
 		}
 	}
