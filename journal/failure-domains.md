@@ -44,7 +44,7 @@ Labels cost guests: over nine shapes, a node had up to 20 peers instead of 14, a
 
 - A level has one limit. If one region has a single machine, machines in the others may also get two voters.
 - Placement ignores the leader zones. With over three regions, some shards have no voter in them.
-- With four labelled machines, a node that starts while two are down has too few clocks, although its shard may have a quorum.
+- If one labelled machine holds a quorum, its nodes [need another machine's clock](bugs/machine-labels-weaken-clocks.md) after a restart.
 - An overloaded leading region gets no relief from the others.
 - The systemd template passes `systemd-analyze verify`, but has not run under systemd.
 

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -33,9 +34,19 @@ func findMedianClock(wallTimes []hlc.Timestamp, ownTime hlc.Timestamp, nodeCount
 	return 0, false
 }
 
-// listClockPeers returns one peer for each clock other than the node's own. Of the peers on one machine, it prefers one whose
-// clock is known, and then a live one.
-func (monitor *Monitor) listClockPeers() (peers []*peer) {
+// listClockPeers returns the peers whose clocks count besides the node's own, and how many of all those clocks may be wrong.
+func (monitor *Monitor) listClockPeers() (_ []*peer, maxWrongCount int) {
+	maxWrongCount = cmp.Or(monitor.options.ReplicationFactor/2, maxWrongClockCount)
+	peers := monitor.listMachinePeers()
+	if len(peers) < 2 || len(peers) == len(monitor.sortedPeers) { // Neither of two machines can outvote the other, but its nodes can.
+		return monitor.sortedPeers, maxWrongCount
+	}
+	// Half of the machines can hold a quorum, which needs a reference.
+	return peers, min(maxWrongCount, len(peers)/2)
+}
+
+// listMachinePeers returns one peer for each machine other than the node's own. It prefers one whose clock is known, and then a live one.
+func (monitor *Monitor) listMachinePeers() (peers []*peer) {
 	getMachine := monitor.options.GetMachine
 	if getMachine == nil {
 		return monitor.sortedPeers

@@ -145,3 +145,35 @@ func TestNodesOfOneMachineCountAsOneClock(t *testing.T) {
 		}
 	})
 }
+
+func TestWrongClockOfOneOfTwoMachinesIsOutvotedByTheOtherNodes(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		machines := []string{1: "a", "a", "a", "b", "b"}
+		for index, node := range nodes[1:] {
+			node.options.GetMachine = func(id identity.NodeID) string { return machines[id] }
+			if machines[index+1] == "b" {
+				node.process.SetClockOffset(time.Hour)
+			}
+		}
+		world.RunFor(time.Second)
+		for index, node := range nodes[1:] {
+			require.WithinDuration(t, world.GetWallTime(), node.options.Clock.GetReferenceTime().ToTime(), maxOffset, "node %d", index+1)
+		}
+	})
+}
+
+func TestQuorumOnTwoOfFourMachinesGetsAClockReference(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		for _, node := range nodes[3:] {
+			node.process.Kill()
+		}
+		machines, restarted := []string{1: "a", "a", "b", "c", "d"}, startNode(world, 3, 5)
+		restarted.options.GetMachine = func(id identity.NodeID) string { return machines[id] }
+		restarted.process.SetClockOffset(time.Hour)
+		world.RunFor(time.Second)
+		require.False(t, restarted.options.Clock.HasReference(), "the two clocks disagree")
+		restarted.process.SetClockOffset(0)
+		world.RunFor(time.Second)
+		require.True(t, restarted.options.Clock.HasReference())
+	})
+}

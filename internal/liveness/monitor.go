@@ -351,8 +351,8 @@ func (monitor *Monitor) updateClockReference() {
 		monitor.stats.ClockOffset = time.Duration(wallTime - monitor.options.Clock.GetReferenceTime())
 		return
 	}
-	wallTimes, peers := append(monitor.wallTimes[:0], wallTime), monitor.listClockPeers()
-	clock, nodeCount, maxWrongCount := monitor.options.Clock, 1+len(peers), cmp.Or(monitor.options.ReplicationFactor/2, maxWrongClockCount)
+	peers, maxWrongCount := monitor.listClockPeers()
+	wallTimes, clock, nodeCount := append(monitor.wallTimes[:0], wallTime), monitor.options.Clock, 1+len(peers)
 	for _, state := range peers {
 		if state.wallOrigin != 0 {
 			wallTimes = append(wallTimes, state.wallOrigin.Add(now))

@@ -385,6 +385,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [The last replica of a lost shard keeps purges of other shards from becoming erased](lost-shard-replica-blocks-erasure.md) | partly fixed |
 | [A policy change that covers a lost shard keeps a recovery unfinished for good](lost-shard-strands-policy-change.md) | fixed |
 | [A restore from a take-over that had undone a policy removed that policy's rows again](lost-take-over-resumes-undone-policy.md) | fixed |
+| [With two or four labelled machines, the clocks tolerate fewer faults than without labels](machine-labels-weaken-clocks.md) | fixed |
 | [An old manifest with an earlier replica dropped the newer log, and recorded no loss](manifest-earlier-replica.md) | fixed |
 | [A purge of many shards is erased after its deadline](many-bounds-miss-deadline.md) | partly fixed |
 | [A merge after a hold's release returns erased purges to `committed`](merge-after-hold-reverts-erased.md) | fixed |
