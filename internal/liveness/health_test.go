@@ -231,6 +231,21 @@ func TestFailureAfterAStallOfOtherNodesIsDetectedPromptly(t *testing.T) {
 	}
 }
 
+func TestFailureAfterOneStallOfAllNodesIsDetectedPromptly(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		for _, node := range nodes[1:] {
+			node.process.Pause()
+			world.Schedule(3*time.Second, node.process.Resume)
+		}
+		world.RunFor(3*time.Second + maxPauseGap + 3*HeartbeatInterval)
+		nodes[1].process.Pause()
+		world.RunFor(400 * time.Millisecond)
+		for _, node := range nodes[2:] {
+			require.False(t, node.IsLive(1))
+		}
+	})
+}
+
 func TestRepeatedPausesOfTwoNodesAreEachDetectedPromptly(t *testing.T) {
 	runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
 		for round := range 10 {

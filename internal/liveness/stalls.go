@@ -121,22 +121,26 @@ func decayStall(stall time.Duration) time.Duration {
 }
 
 // stallHistory remembers the delays of the loop, which decay over Probation. A pause, which is a delay above Timeout, lasts only
-// if quorumSize nodes pause in one series, as when a request stalls each new leader. Otherwise it is a failure that an election mends.
+// if quorumSize nodes pause in one series, as when a request stalls each new leader. Otherwise it is a failure that an election
+// mends, or one stall of a whole host.
 type stallHistory struct {
 	lasting, pause time.Duration
 	// pauseGap is the time since this node or a peer was last paused.
 	pauseGap time.Duration
+	// isSeries is set if pause has followed or preceded another one.
+	isSeries bool
 }
 
 // addSample takes the delay of one tick, and returns the longest remembered one.
 func (history *stallHistory) addSample(stall time.Duration, isPeerPaused bool) time.Duration {
 	history.lasting, history.pause = decayStall(history.lasting), decayStall(history.pause)
 	if history.pauseGap += HeartbeatInterval; isPeerPaused {
-		history.pauseGap = 0
+		history.pauseGap, history.isSeries = 0, true
 	} else if history.pauseGap > maxPauseGap {
-		history.pause = 0
+		history.pause, history.isSeries = 0, false
 	}
 	if stall > Timeout {
+		history.isSeries = history.isSeries || history.pause > 0
 		history.pause, history.pauseGap = max(history.pause, stall), 0
 	} else {
 		history.lasting = max(history.lasting, stall)
@@ -144,9 +148,9 @@ func (history *stallHistory) addSample(stall time.Duration, isPeerPaused bool) t
 	return max(history.lasting, history.pause)
 }
 
-// observeCommonStall makes the pause last if quorumSize nodes remember one.
+// observeCommonStall makes the pause of a series last if quorumSize nodes remember one.
 func (history *stallHistory) observeCommonStall(commonStall time.Duration) {
-	if commonStall > Timeout {
+	if history.isSeries && commonStall > Timeout {
 		history.lasting = max(history.lasting, history.pause)
 	}
 }
