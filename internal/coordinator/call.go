@@ -13,6 +13,8 @@ import (
 const (
 	// maxCallCount limits the unanswered attempts on one node.
 	maxCallCount = 8192
+	// maxStepTimeout bounds an attempt to resolve a part, which blocks reads and erasure meanwhile. A slower disk counts as stalled.
+	maxStepTimeout = 12 * time.Second
 	// retrySpacing is the mean time between a node's retries when many wait. It bounds their rate
 	// during an outage, which would otherwise grow with the backlog.
 	retrySpacing = 200 * time.Microsecond
@@ -175,6 +177,8 @@ func (call *shardCall) makeAttempt() {
 	timeout := call.retry.GetAttemptTimeout()
 	if call.job.timeout != 0 {
 		timeout = min(timeout, max(call.startTime+call.job.timeout-call.job.getTime(), routing.MaxBackoff))
+	} else if request.Command != nil {
+		timeout = min(timeout, maxStepTimeout)
 	}
 	if timeout += call.job.transferTime; relayedLeader != 0 {
 		request.Relay = &coordinatorpb.Relay{LeaderNodeId: uint32(relayedLeader), TimeoutNanoseconds: int64(timeout)}

@@ -72,3 +72,14 @@ func TestAcknowledgedWriteWithoutItsParticipantsKeepsNoPurgedValue(t *testing.T)
 	scenario.requireErasure(receipt)
 	assert.Zero(t, scenario.countNodesWithValue(write))
 }
+
+func TestPartIsResolvedSoonAfterALongLossOfItsOrder(t *testing.T) {
+	runCommitScenario(t, func(scenario commitScenario) {
+		removeFault := scenario.dropOrders()
+		scenario.requireAnswer(scenario.startCall(scenario.home, newCrossShardPut("value")), time.Second)
+		scenario.runFor(22 * time.Second)
+		removeFault()
+		isResolved := func() bool { return len(scenario.participant.findReplica(participantShard).GetState().Prepared) == 0 }
+		require.True(scenario.t, scenario.waitUntil(isResolved, 13*time.Second))
+	})
+}
