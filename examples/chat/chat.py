@@ -87,9 +87,18 @@ def list_deletes(tenant: Identifier, user: Identifier) -> None:
     print(json.dumps({"op": "delete_range", "tuple": ["author", tenant, user]}))
 
 
+def read_other_case(person_key: Key, case: str) -> str:
+    """Returns the case in the person's row, or "" if it is case or there is none."""
+    return "".join(row.value.decode() for row in export_rows(person_key) if row.key == person_key and row.value != case.encode())
+
+
 def mark_person(tenant: Identifier, user: Identifier, case: str) -> None:
     """Stores case in the person's row and member rows. A join or post that has read an earlier value then fails."""
-    write_batch(format_line(("author", tenant, user), op="put", value=case))
+    person_key = ("author", tenant, user)
+    # Replacing an open case would end its copies.
+    if case and (open_case := read_other_case(person_key, case)):
+        raise SystemExit(f"the person has the open case {open_case!r}; close it before marking {case!r}, or share its copies")
+    write_batch(format_line(person_key, op="put", value=case))
     for key in list_member_keys(tenant, user):
         while members := list(export_rows(key)):  # The precondition keeps a member who has left from returning.
             precondition = format_line(key, op="require", if_timestamp=str(members[0].timestamp))

@@ -158,6 +158,7 @@ tidemark put --tuple author,12,bob,left 0
 tidemark hold create --tuple 12 --name case-17 # The procedure repeats this, which keeps the edit on a slow machine.`+
 		message{"12", "general", "alice", "2", "h1"}.formatPost(t)+held.formatPost(t)+"tidemark put --tuple "+key+" edited"+blocks[0]+`
 list_copies # prints text,edited
+python3 -m chat mark-person 12,bob case-18 || echo refused # prints refused
 tidemark get --tuple `+member+` --output json | jq -r '.rows[0].value' # prints case-17
 tidemark get --tuple author,12,bob --output json | jq -r '.rows[0].value' # prints case-17
 tidemark scan --tuple 12,left --output json | jq '.rows | length' # prints 0
