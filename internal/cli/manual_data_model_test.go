@@ -215,3 +215,14 @@ func TestProcedureErasesThePostsOfTheTutorial(t *testing.T) {
 	runProcedure(t, []string{"--history=5s", "--erasure-deadline=12s"}, posts+strings.ReplaceAll(readErasureProcedure(t), "bob", "alice")+`
 tidemark scan --tuple 12,general,data --output json | jq '.rows | length' # prints 0`)
 }
+
+// A post or join after the listing would outlast the erasure.
+func TestProcedureStopsAPersonsWritesBeforeListingTheirKeys(t *testing.T) {
+	t.Parallel()
+	erased := message{"12", "general", "bob", "1", "h1"}
+	preparation, _, isFound := strings.Cut(readErasureProcedure(t), "python3 -m chat list-deletes")
+	require.True(t, isFound)
+	runProcedure(t, nil, erased.formatPost(t)+"tidemark put --tuple "+erased.readTuples(t, "Member")[0]+" ''"+preparation+`
+tidemark count --tuple `+erased.readTuples(t, "Member")[0]+` --output json | jq -r .row_count # prints 0
+tidemark put --tuple author,12,bob,random 0 || echo refused # prints refused`)
+}
