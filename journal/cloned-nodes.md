@@ -32,6 +32,7 @@ Shares are of the CPU time of five local nodes.
 | 0.8% clipped all runs for a page's changes, which only new tables can have | A running maximum of the timestamps skips them. |
 | At 2 TB, **5.6%** visited all 50,000 files every 100 ms, under the mutex that ends each read | Only released files are visited. |
 | At 2 TB, 1.5% estimated freed space and summed tables on the loop | One pass over the samples instead of three; totals per version |
+| Bounded tables made five times the files, and a start read their metadata one request at a time | A shard prefetches the ends of all its tables. `BenchmarkColdOpen` takes 64 to 79 µs per table instead of 175 to 209, which is 2 s instead of 6 for 2 TB of full tables. |
 | A file was opened under the mutex of all open files | It is opened outside. |
 
 The stored shadows serve only estimates of space, and have timestamps but no keys. A reference that does not fit its table's samples is searched again.

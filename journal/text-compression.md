@@ -49,5 +49,5 @@ Encoding 6 is the release's one new storage format. It follows the gate `ZstdBlo
 | Mixed releases, rollbacks | `TestOnlyOldTextGetsEntropyCoding`; `TestGoldenDirectoryWithZstdOpens` |
 | Moves, merges of shards | `TestMergesAndSnapshotsCopyEntropyCodedBlocks`. A file snapshot decodes no block. |
 | Corrupt and large blocks | `FuzzZstdBlock`, `TestTextBlocksUpToTheLimitUseZstd` |
-| Erasure, purges | A block refers to nothing outside it. **A search of the files for a purged value's bytes proves less:** MinLZ keeps its literals, and Zstandard does not. Only tables that span 30 minutes use it, so the checks that search bytes meet none, except after a step of the clocks. |
+| Erasure, purges | `TestErasureRevisesATableOfEntropyCodedBlocks`. A block refers to nothing outside it. **A search of the files for a purged value's bytes proves less:** MinLZ keeps its literals, and Zstandard does not. Only tables that span 30 minutes use it, so the checks that search bytes meet none, except after a step of the clocks. |
 | Splits, cross-shard writes, holds, seals, loads, feeds, backups, recovery, old and full disks, roles | None: they read entries through a cursor. |

@@ -35,6 +35,9 @@ func (engine *Engine) openTables(record *manifestpb.Checkpoint) (tables []liveTa
 			runID = engine.lastRunID.Add(1)
 		}
 		file := engine.files.addRecoveredFile(table.Number(reference.Number), hlc.Timestamp(record.ErasedThrough))
+		if file.Table == nil && reference.Length > 0 { // One table after another would take three disk requests each.
+			engine.tables.PrefetchMetadata(file.number, int64(reference.Length))
+		}
 		tables = append(tables, liveTable{file: file, runID: runID, gcThreshold: hlc.Timestamp(reference.GcThreshold)})
 	}
 	// A file without the expected ID may hold rows of any age, so the checkpoint's watermark does not apply to it.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,4 +120,16 @@ func TestGoldenDirectoryWithZstdOpens(t *testing.T) {
 	require.Nil(t, recovered[0].Tree.PlanShadowSearch())
 	requireTextRows(t, recovered[0].Tree, rows)
 	require.NoError(t, engine.Close())
+}
+
+func TestErasureRevisesATableOfEntropyCodedBlocks(t *testing.T) {
+	shard, rows := newFixtureWithOptions(t, Options{MinRevisedBytes: 1, MaxTableBytes: 1 << 20}), makeTextRows(16)
+	shard.mergeRows(rows, afterTextRows)
+	shard.deleteRange(rows[100].Key, rows[110].Key, afterTextRows+1)
+	shard.publishCheckpoint(afterTextRows + 2)
+	shard.runCompactions(PlanOptions{EraseThrough: afterTextRows + 2})
+	require.EqualValues(t, 1, shard.engine.GetStats().RevisionCount)
+	shard.restartEngine()
+	require.Zero(t, shard.GetStats().TombstoneCount)
+	requireTextRows(t, shard.Tree, slices.Delete(rows, 100, 110))
 }
