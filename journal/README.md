@@ -13,6 +13,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [When a cross-shard commit becomes visible](commit-visibility.md)
 - [A cross-shard write in two log rounds](two-round-commit.md)
 - [Cheaper writes across shards](cross-shard-cost.md)
+- [One long tick instead of a short one at each hop](arrival-driven-cycles.md)
 
 ## Purges and erasure
 

@@ -1,5 +1,7 @@
 # Cheaper writes across shards
 
+The delegated poll and the rule of three steps have [since been replaced](arrival-driven-cycles.md).
+
 ## Problem
 
 On 120 machines, 25% of messages across shards cost 1.54 times the default's CPU per row. The default's own 1% cost 6%. The targets were 1.2 times at 25% and 2.5 times

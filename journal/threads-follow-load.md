@@ -1,5 +1,7 @@
 # Threads and ticks that follow the load
 
+The paces and slots have [since changed](arrival-driven-cycles.md).
+
 ## Problem
 
 At `fleet-rate` a call cost 77 µs against a roofline of 21, and the excess was events: packets, wake-ups and syncs. A prototype without any

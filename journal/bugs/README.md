@@ -377,7 +377,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A lost change file causes no new base, so every later write is unrestorable](lost-change-file-gets-no-base.md) | fixed |
 | [A loss of the logs after a merge also loses the source's old rows](lost-log-after-merge.md) | fixed |
 | [A purge that a recovery had lost became `erased`, while its rows stayed readable](lost-purge-reported-erased.md) | fixed |
-| [A lost resolution is repeated only after as long as the loss has lasted](lost-resolution-waits-for-a-long-timeout.md) | fixed |
+| [A lost resolution is repeated only after 24 s](lost-resolution-waits-for-a-long-timeout.md) | fixed |
 | [A write whose home shard is lost blocks the reads of intact shards for ever](lost-shard-blocks-intact-export.md) | open |
 | [A shard without a copy keeps a recovery unfinished for good](lost-shard-blocks-recovery-finish.md) | fixed |
 | [One shard without a majority prevents the recovery of all others](lost-shard-blocks-recovery.md) | fixed |

@@ -1,4 +1,4 @@
-# A lost resolution is repeated only after as long as the loss has lasted
+# A lost resolution is repeated only after 24 s
 
 State: fixed
 
