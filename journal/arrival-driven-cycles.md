@@ -119,7 +119,7 @@ Pacing decides no answer. Only the `Decide` in its write's entry changes an orde
 | With | Test or reason |
 |---|---|
 | Cross-shard writes | `TestAwaitedStepsWaitOnlyForATick`, `TestDecisionJoinsTheBatchOfItsWrite`. A third of the seeds batch. |
-| Retries | A `Decide` is refused while its write is in an unapplied entry, because a retry with other parts could get between them. No test reaches that case. |
+| Retries | A `Decide` is refused while its write is in an unapplied entry, because a retry with other parts could get between them. `TestDecisionIsRefusedWhileItsWriteIsInAnUnappliedEntry` |
 | Splits, merges, moves | A `Decide` still names the generation of its `Prepare` commands. If the shard refuses the write, it decides nothing. |
 | Purges, cutoffs, seals, holds, loads, undo, roles | Their steps are not batched. Their calls between nodes now wait for no tick. |
 | Erasure, feeds, backups | The two commands keep their timestamps, and could already be applied together. |

@@ -9,6 +9,8 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // startBatchingCluster returns a cluster with the shards of "a" and "z", whose nodes run env.PhaseBatch once in batchInterval.
@@ -94,4 +96,18 @@ func TestDecisionJoinsTheBatchOfItsWrite(t *testing.T) {
 	require.Equal(t, startIndex+1, home.GetState().AppliedIndex)
 	require.Less(t, cluster.world.GetMonotonicTime()-startTime, batchInterval*5/6)
 	require.Equal(t, map[string]uint64{"a": commit, "z": commit}, cluster.scanTimestamps(homeLeader))
+}
+
+func TestDecisionIsRefusedWhileItsWriteIsInAnUnappliedEntry(t *testing.T) {
+	cluster, homeLeader := startBatchingCluster(t, 0)
+	home, request := cluster.getLeaderReplica("a"), newPuts("a", "z")
+	request.Write.Id = cluster.newRequestID()
+	decide := &shardpb.Command{Kind: &shardpb.Command_Decide{Decide: &shardpb.Decide{Id: request.Write.Id, Commit: true}}}
+	startTimestamp := home.GetHighestLogTimestamp()
+	waitForResponse := cluster.startRequest(homeLeader, request)
+	cluster.waitUntil(func() bool { return home.GetHighestLogTimestamp() > startTimestamp })
+	var failure *pb.Error
+	homeLeader.process.Post(func() { home.Propose(decide, func(result shard.Result) { failure = result.Error }) })
+	require.Nil(t, waitForResponse().Error)
+	require.Equal(t, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, failure.GetCode())
 }
