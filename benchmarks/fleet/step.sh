@@ -21,6 +21,9 @@ time_command() {
     tee -a "$OUTPUT_DIRECTORY/times.log"
 }
 
+# get_tenant_prefix DIGITS prints, in hexadecimal, the prefix of the workload's tenants whose six digits begin with DIGITS.
+get_tenant_prefix() { printf '\2load-%s' "$1" | od -An -tx1 | tr -d ' '; }
+
 server_start() {
   date -u "+%T.%3N start" >>"$OUTPUT_DIRECTORY/faults.log"
   for port in $ports; do
@@ -57,14 +60,22 @@ server_profile() {
   ((MACHINE_INDEX >= 8)) || curl -sm $(($2 + 10)) -o "$OUTPUT_DIRECTORY/profile-$1" "http://$host:$base_port/debug/pprof/profile?seconds=$2"
 }
 
+# server_trace SECONDS records how many replicas of the machine's first node have no leader.
+server_trace() {
+  for ((end_time = EPOCHSECONDS + $1; EPOCHSECONDS < end_time; )); do
+    echo "$(date -u +%T) $(curl -sm 1 "http://$host:$base_port/metrics" | awk '/^tidemark_.*leaderless_replicas/ { print $2 }')"
+    sleep 1
+  done >>"$OUTPUT_DIRECTORY/leaderless.log"
+}
+
 server_logs() {
-  for port in $ports; do sed "s/^/$port /" "$DATA_DIRECTORY/node-$port.log" | cut -c-400 | gzip | head -c 30000 >"$OUTPUT_DIRECTORY/node-$port.log.gz"; done
+  for port in $ports; do grep -v 'msg="\(no connection\|slow request\)' "$DATA_DIRECTORY/node-$port.log" | cut -c-400 | gzip | head -c 30000 >"$OUTPUT_DIRECTORY/node-$port.log.gz"; done
 }
 
 # generator_load LABEL TOTAL_RATE SECONDS [FLAG...]
 generator_load() {
   timeout -s INT -k 40 $(($3 + 50)) "$TIDEMARK" workload run --output json --shards 1 --generator-index "$generator_index" --generator-count "$generator_count" \
-    --rate $(($2 / generator_count)) --clients 8 --skip-cpu --max-checked-rate 1500 --max-checked-rows 150000 --duration "$3s" "${@:4}" \
+    --rate $(($2 / generator_count)) --clients 2 --skip-cpu --max-checked-rate 1500 --max-checked-rows 150000 --duration "$3s" "${@:4}" \
     >"$OUTPUT_DIRECTORY/load-$1.json" 2>"$OUTPUT_DIRECTORY/load-$1.log"
   echo "exit $?" "$(grep -m 6 -E '^  "(rows_per_second|write_p99_ms|longest_write_ms|error_count|cutoff_timeout_count|violation_count)"' "$OUTPUT_DIRECTORY/load-$1.json" |
     sed -E 's/.*: ([0-9]+).*/\1/' | xargs)"
@@ -80,8 +91,10 @@ operator_create() {
   STEP_TIMEOUT=180 time_command pre-split "$TIDEMARK" shard pre-split --hex "$DATA_DIRECTORY/keys"
 }
 
+operator_status() { time_command status "$TIDEMARK" status --check; }
+
 operator_inspect() {
-  for _ in 1 2 3; do time_command status "$TIDEMARK" status --check; done
+  for _ in 1 2 3; do operator_status; done
   time_command "role wait" "$TIDEMARK" role wait
   time_command console curl -sfo /dev/null -w '%{size_download} bytes' "http://${hosts[0]}:$base_port/console/state"
   time_command scrape curl -sfo /dev/null -w '%{size_download} bytes' "http://${hosts[0]}:$base_port/metrics"
@@ -91,12 +104,16 @@ operator_inspect() {
 # shellcheck disable=SC2016 # The inner shell expands the variable.
 operator_wait() { time_command available bash -c 'until "$0" status --check >/dev/null 2>&1; do sleep 0.2; done' "$TIDEMARK"; }
 
-operator_feed() { time_command "feed of all keys" "$TIDEMARK" watch --all --until $((EPOCHSECONDS + 3))000000000; }
+# Each feed ends once it has resolved a time 5 s after its start.
+operator_feed() {
+  time_command "feed of all keys, from a timestamp" "$TIDEMARK" watch --all --from "$EPOCHSECONDS"000000000 --until $((EPOCHSECONDS + 5))000000000
+  time_command "feed of 1,000 tenants" "$TIDEMARK" watch --hex --prefix "$(get_tenant_prefix 001)" --until $((EPOCHSECONDS + 5))000000000
+}
 
-# operator_offboard DIGITS purges the workload's tenants whose numbers begin with DIGITS, because one tenant has only about eight channels.
+# operator_offboard DIGITS purges many tenants, because one tenant has only about eight channels.
 operator_offboard() {
   local prefix
-  prefix=$(head -c 2 "$DATA_DIRECTORY/keys")$(printf "load-%s" "$1" | od -An -tx1 | tr -d ' ')
+  prefix=$(get_tenant_prefix "$1")
   "$TIDEMARK" shard list --hex --prefix "$prefix" | wc -l
   time_command offboarding "$TIDEMARK" delete-range --hex --prefix "$prefix" --seal --allow-large --name "offboard-$1" --yes
   STEP_TIMEOUT=${2:-180} time_command erasure "$TIDEMARK" purge wait "offboard-$1" --require-empty
@@ -119,7 +136,8 @@ operator_backup() {
   kill -KILL "$(<"$DATA_DIRECTORY/s3.pid")"
 }
 
-operator_recover() { STEP_TIMEOUT=${1:-120} time_command recover "$TIDEMARK" recover --yes; }
+# Without --yes, the command ends after its survey.
+operator_recover() { STEP_TIMEOUT=${1:-120} time_command recover /usr/bin/time -f '%M KiB' "$TIDEMARK" recover "${@:2}" </dev/null; }
 
 # A step is skipped on the machines of the other roles. The operator is the last machine.
 step=$1
