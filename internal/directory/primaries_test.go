@@ -55,7 +55,9 @@ func TestRestartedPrimaryGetsNoLeadershipBack(t *testing.T) {
 	require.Equal(t, 3, fleet.countServingNodes(requestCounts))
 	fleet.restartNodes(primary)
 	clear(fleet.isCutOff)
-	require.Zero(t, fleet.runPhase("return", func() { fleet.world.RunFor(30 * time.Second) }))
+	initialMoveCount := fleet.sumStats(getMoveCount)
+	transferCount := fleet.runPhase("return", func() { fleet.world.RunFor(30 * time.Second) })
+	require.LessOrEqual(t, transferCount, int(fleet.sumStats(getMoveCount)-initialMoveCount), "only a shard that moves to another cell changes its leader")
 	require.Zero(t, primary.countLeaderships())
 }
 
