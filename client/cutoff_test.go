@@ -90,8 +90,10 @@ func TestCutoffWithoutARouteDoesNotWaitForPausedNodes(t *testing.T) {
 				client.routeMutex.Lock()
 				client.routes = routing.NewCache()
 				client.routeMutex.Unlock()
+				startTime := time.Now()
 				_, err := client.GetTimestamp(t.Context(), NewPrefixSpan([]byte("a")))
 				require.NoError(t, err)
+				require.LessOrEqual(t, time.Since(startTime), cutoffHedgeDelay)
 			}
 		})
 	}

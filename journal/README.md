@@ -73,6 +73,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [The wait after a leader fails](failover-time.md)
 - [Why a killed node is silent for 60 ms](crash-detection.md)
 - [Nodes that return](returning-nodes.md)
+- [Pauses, a lost zone and restarts at peak load](failures-at-peak-load.md)
 - [One failure detector per pair of nodes](failure-detector.md)
 - [Degraded nodes](degraded-nodes.md)
 - [Leadership by capacity and latency](leader-share.md)
@@ -224,3 +225,4 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [What real machines revealed](real-machines.md)
 - [Release 0.1.0 on many machines](fleet-of-0.1.0.md)
 - [Releases 0.7.0 and 0.8.0 on 120 machines](fleet-of-0.8.0.md)
+- [Release 0.14.0 on 960 nodes with 100,000 shards](fleet-of-0.14.0.md)

@@ -65,7 +65,7 @@ unavailable are polled three more times.
 
 ## Clients
 
-Above 1,024 shards a client starts with the node addresses only. A call without a route is forwarded, while a lookup fetches the routes around its key from a
+Above 1,024 shards, [now 4,096](bugs/cutoff-timeouts-after-a-preload.md), a client starts with the node addresses only. A call without a route is forwarded, while a lookup fetches the routes around its key from a
 random node. The limit counts only routes that the user may see: otherwise a search over `near_key` would reveal other tenants' bounds.
 
 ## Busy leaders
@@ -106,6 +106,7 @@ without TLS, once before and once after the first two corrections below. The sec
 - **Rechecking only a suspect's voters** misses a shard that has split or moved meanwhile. A model tester saw UNAVAILABLE in 10 of 930 calls during pre-splits. With further samples it was 0 of 905.
 - The invariant took a merged shard's absence for a missing record, in one seed of 32,000. A copy had skipped the merged descriptor for that of a later split, whose other
   part was not recorded yet, and so still had the source. The feed of 0.13.0 omits the same record. By reasoning only, the source's bound cannot outlast `erased` there: the part's leader must report before the watermark moves, and its report records the part.
+  A second reading found [a gap in that argument](bugs/skipped-merge-keeps-bound.md).
 - The first invariant compared copies even after a majority had returned to old disks. The directory then loses records that some copies have.
 
 ## What stands in the way

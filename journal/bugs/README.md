@@ -81,10 +81,11 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [After a power loss, one cut link keeps a shard without a leader](cut-link-blocks-election-after-power-loss.md) | open |
 | [One cut link keeps a cluster restore from finishing](cut-link-blocks-restore.md) | fixed |
 | [Cut links keep the source of a merge, and its rows past the erasure deadline](cut-link-keeps-merged-source.md) | fixed |
+| [A primary with a cut link kept its claim](cut-link-keeps-primary.md) | fixed |
 | [A voter that reaches no other voter of a shard uses no relay](cut-off-voter-never-relays.md) | fixed |
 | [Cutoffs wait behind the large multi-gets of their connection](cutoff-behind-large-reads.md) | fixed |
 | [Cutoffs waited behind the large writes of their connection](cutoff-behind-writes.md) | fixed |
-| [A few default cutoffs time out when a heavy load changes](cutoff-timeouts-after-a-preload.md) | open |
+| [Many new clients in one busy process missed their cutoffs](cutoff-timeouts-after-a-preload.md) | fixed |
 | [One damaged byte in a node's log returns every erased receipt to `committed`](damaged-log-reverts-receipts.md) | partly fixed |
 | [A damaged replica made an earlier recovery replace a later one](damaged-replica-changes-history.md) | fixed |
 | [One span without a base prevented the restore of the cluster](dead-shard-blocks-cluster-restore.md) | fixed |
@@ -321,10 +322,12 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [One dead node and two reboots stop a shard, although four nodes run](known-two-reboots.md) | unfixable |
 | [A receipt says `erased` while a stopped leader's log holds the value, in a write that no follower got](known-unreplicated-write.md) | fixed |
 | [A node that is far behind the erasure schedule keeps a purged bound in its manifest](lagging-node-keeps-bound.md) | fixed |
+| [A base of 100,000 shards made the directory unavailable](large-backup-blocks-directory.md) | fixed |
 | [The rerun of a named batch with many puts never got its result](large-named-rerun-timeout.md) | fixed |
 | [After a recovery, placement allocated memory for every skipped node ID](large-node-id-memory.md) | fixed |
 | [A purge of 1,200 or more shards stalls every tenant](large-purge-stalls-cluster.md) | fixed |
 | [One purge of very many spans stops a TypeScript feed](large-purge-stalls-typescript-feed.md) | fixed |
+| [`recover` ran out of memory with 960 nodes](large-recovery-exceeds-memory.md) | fixed |
 | [The two largest chaos scenarios have not passed](large-scenarios-unproven.md) | open |
 | [After a split, a node with less free space than the shard's tables stops erasure](large-shard-blocks-erasure.md) | partly fixed |
 | [A scan can lack the index of a span whose tombstones hide many rows](large-span-outruns-index.md) | open |
@@ -556,6 +559,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A base never finished if a hold or a split divided its span between two attempts](repeated-base-crosses-new-hold.md) | fixed |
 | [Repeated bases of a shard's first keys delayed the first base of its last keys](repeated-bases-delay-last-keys.md) | fixed |
 | [A second attempt to migrate the counters kept the first one's totals](repeated-migration-keeps-old-totals.md) | fixed |
+| [Repeated pauses of two nodes stalled calls for seconds](repeated-pauses-stall-calls.md) | fixed |
 | [A removed replica with a repeated split in its log stays, and stops erasure](repeated-split-keeps-removed-replica.md) | fixed |
 | [A recovery counted a prepared purge as kept by a log that no longer decided it](replaced-log-keeps-purge-pending.md) | fixed |
 | [The replacement of a conflicting recovery was lost if every node restarted](replacement-lost-at-restart.md) | fixed |
@@ -639,6 +643,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A purge far above the size limit was accepted](size-limit-missed.md) | fixed |
 | [A purge of large rows with many versions passed the size limit](size-limit-overwritten-rows.md) | fixed |
 | [`import --skip-purged` dropped a row from after the purge if its batch had an older row of the key](skip-purged-drops-newer-row.md) | fixed |
+| [A node that skipped a merge could report its purged bound as erased](skipped-merge-keeps-bound.md) | fixed |
 | [A restarted node that missed a split could not vote for the child](skipped-split-unproven.md) | fixed |
 | [Slow calls of the repository during a handover delay the ledger beyond 30 s](slow-calls-delay-ledger.md) | partly fixed |
 | [While most clocks were behind, a policy passed `--max-size`, and later removed the rows](slow-clock-passes-policy-limit.md) | fixed |
