@@ -104,4 +104,52 @@ It replaces no mechanism: the default read is unchanged.
 
 ## Measurements
 
-The question for separate machines: does a session read reach 1.5 / 1.0 times the echo, what does it cost, and which share of hedges is best?
+Latencies are p50 / p99 in ms. No run had a violation or a failed call.
+
+### Separate machines
+
+The question: does a session read reach 1.5 / 1.0 times the echo, what does it cost, and which share of hedges is best? `measure fleet-rate --time-table --shapes sessions`
+ran on 21 four-core servers with 8 shards each and 20 generators, for 12 s per run (15 s in the first). Cells are the median generator's.
+**Each variant of the session read has one run,** not three: the first attempts failed, because `--skip-cpu` hid the database's sessions from the generator.
+The hosts were noisy, and the echo's p99 was higher in those runs, which flatters their second multiple.
+
+| Read | Latency | Echo | In echoes | Write | Server CPU per call, µs |
+|---|---|---|---|---|---|
+| Latest | 8.7 / 27.0 | 1.96 / 12.2 | 4.4 / 2.2 | 13.1 / 36.6 | 72.6 |
+| Latest, again | 8.8 / 28.0 | 1.94 / 12.5 | 4.6 / 2.2 | 14.1 / 36.9 | 77.3 |
+| **Session, 5% hedged (the default)** | **6.0 / 15.7** | 2.25 / 24.9 | **2.7 / 0.63** | 14.1 / 42.5 | 75.9 |
+| Session, 15% hedged | 6.0 / 13.5 | 2.24 / 26.2 | 2.7 / 0.52 | 14.0 / 33.0 | 83.2 |
+| Session, 5%, from the generator's zone | 5.3 / 14.5 | 1.94 / 18.1 | 2.7 / 0.80 | 12.9 / 39.2 | 79.5 |
+
+**The p99 target is met in these runs, and the p50 target is missed.** Against the latest reads' echo, the p99 would be 1.1 to 1.3 echoes. Three times as many hedges gained
+2 ms of p99 for 10% more CPU, so the share stays 5%. The zones have no delay between them here, so that row shows only the cost of reading from followers.
+
+What stands in the way of the median: 3.8 ms separate it from the echo, and only 0.6 of them lie in the servers' stages. Most of that is `read_queue`, the wait behind the other reads of a tick.
+A leader here has 6,000 to 13,000 requests per second, and reads its clients every 2 to 3 ms, so a read waits 1 to 1.5 ms on average before its first stage. The rest was not measured: the generator's delay,
+and a page of 10 KB instead of an echo. The target leaves 1.1 ms, so it needs a node that reads its clients at once, which [costs far more CPU](pacing.md). The ticks were shortened after these runs.
+
+### One quiet machine
+
+`fleet-rate` with 20 nodes on 32 cores, in three alternating rounds of 10 s:
+
+| Read | Latency | Server CPU per call, µs |
+|---|---|---|
+| Latest, before this change | 4.54 / 11.0, 4.67 / 10.0, 4.67 / 10.0 | 74.3, 75.3, 74.9 |
+| Latest, after it | 4.89 / 10.2, 4.54 / 10.8, 4.51 / 9.5 | 78.0, 72.0, 71.9 |
+| Session | 2.19 / 8.3, 2.24 / 5.6, 2.19 / 6.7 | 76.1, 70.9, 73.6 |
+
+The default read is no slower. A wrong guess: session reads would save CPU. One confirmation already serves all reads of a tick, and the hedges cost about as much.
+These session runs had 2, 16 and 15 leadership transfers, and the others none. That was not traced.
+
+### Pauses
+
+Five local nodes on three cores, at 5,000 rows/s, with one node stopped for 250 ms every 2.25 s. One run of 20 s each, on a busy machine:
+
+| Read | p50 | p99 | p99.9 |
+|---|---|---|---|
+| Latest | 1.3 | 161 | 254 |
+| 200 sessions | 0.7 | 6.1 | 11 |
+| 200 sessions, from one zone | 0.7 | 5.7 | 11 |
+| One session for all calls, from one zone | 0.7 | 9.9 | 143 |
+
+One busy session is slower in the tail. Its token is always recent, so a hedge more often has to wait for the paused leader.

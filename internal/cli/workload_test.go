@@ -32,6 +32,10 @@ func TestWorkloadRunReportsAndChecks(t *testing.T) {
 	require.Equal(t, 0.0, report["violation_count"])
 	require.Positive(t, report["check"].(map[string]any)["read_row_count"])
 
+	report = runJSON[map[string]any](runner, append(arguments, "--sessions=5", "--clients=2", "--get-share=0.3", "--skip-cpu")...)
+	require.Equal(t, 0.0, report["violation_count"])
+	require.Positive(t, report["check"].(map[string]any)["session_read_count"])
+
 	// Range deletes that the generator does not know of look like lost rows.
 	other, err := client.Dial(t.Context(), client.Options{Endpoints: cluster.GetEndpoints()})
 	require.NoError(t, err)

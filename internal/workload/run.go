@@ -55,19 +55,19 @@ func (unmeasuredDatabase) GetCPUTime(context.Context) (time.Duration, error) { r
 // tenants. If that or the CPU measurement fails, it returns both a report and an error.
 func Run(ctx context.Context, database Database, config Config, schedule Schedule) (*Report, error) {
 	// An interrupted run is still completed and checked.
-	finishContext, watched := context.WithoutCancel(ctx), database
-	if schedule.SkipsCPU {
-		database = unmeasuredDatabase{database}
-	}
+	finishContext := context.WithoutCancel(ctx)
 	runner, err := NewRunner(finishContext, database, config)
 	if err != nil {
 		return nil, err
 	}
+	if schedule.SkipsCPU {
+		runner.database = unmeasuredDatabase{database}
+	}
 	defer runner.Close()
-	if _, err := database.GetCPUTime(ctx); err != nil {
+	if _, err := runner.database.GetCPUTime(ctx); err != nil {
 		return nil, fmt.Errorf("read the servers' CPU time: %w", err)
 	}
-	feeds, err := runner.startFeeds(finishContext, watched)
+	feeds, err := runner.startFeeds(finishContext, database)
 	if err != nil {
 		return nil, err
 	}
