@@ -55,6 +55,7 @@ type ClassStats struct {
 // Stats describes a Controller.
 type Stats struct {
 	Cutoff, Purge, Small, LargeWrite, LongScan ClassStats
+	BaseDelay                                  time.Duration
 	CreditCount                                int64
 }
 
@@ -81,7 +82,7 @@ func (controller *Controller) initializeBacklog() {
 	controller.delayRefusal = newRefusal(true, "this node has had a backlog for over %v, and the request has waited for over %v", burstDuration, maxQueueDelay)
 	controller.memoryRefusal = newRefusal(true, "the waiting requests reach this node's limit of %d bytes, and this one was in the longest queue",
 		controller.options.MaxQueuedBytes)
-	controller.expiryRefusal = newRefusal(false, "the request's timeout_milliseconds passed before it could start")
+	controller.expiryRefusal = newRefusal(false, "the request has waited too long to finish within its timeout_milliseconds")
 	controller.dispatchFunc, controller.backlogEndTime = controller.dispatchRequests, -backlogLifetime
 }
 
@@ -93,7 +94,7 @@ func (controller *Controller) GetStats() Stats {
 	}
 	return Stats{
 		Cutoff: classes[ClassCutoff], Purge: classes[ClassPurge], Small: classes[ClassSmall], LargeWrite: classes[ClassLargeWrite],
-		LongScan: classes[ClassLongScan], CreditCount: controller.creditCount.Load(),
+		LongScan: classes[ClassLongScan], BaseDelay: controller.meter.baseDelay, CreditCount: controller.creditCount.Load(),
 	}
 }
 
@@ -206,7 +207,7 @@ func (controller *Controller) dispatchClass(class Class, now time.Duration) {
 	for freeCost := controller.findFreeCost(class, now); freeCost > 0 && queue.GetCount() > 0; {
 		next := queue.PopNext()
 		switch waitTime := now - next.queueTime; {
-		case !next.request.ShortenTimeouts(waitTime):
+		case !next.request.ShortenTimeouts(waitTime) || isTooLate(next.request, min(waitTime, 2*(targetDelay+controller.meter.baseDelay))):
 			stats.ExpiredCount++
 			controller.resumeWaiter(next, controller.expiryRefusal)
 		case isOverloaded && waitTime > maxQueueDelay && (!next.source.IsPeer || waitTime > maxPeerQueueDelay) &&
@@ -219,6 +220,11 @@ func (controller *Controller) dispatchClass(class Class, now time.Duration) {
 			controller.resumeWaiter(next, nil)
 		}
 	}
+}
+
+// isTooLate is true if the caller stops waiting within duration. Under an overload, every request would otherwise start at its deadline.
+func isTooLate(request *pb.Request, duration time.Duration) bool {
+	return request.TimeoutMilliseconds != 0 && request.GetTimeout() < duration
 }
 
 // updateCredit divides the queue that the node wants among the connections that have one.

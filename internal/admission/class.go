@@ -53,7 +53,7 @@ var policies = [ClassCount]policy{
 	ClassSmall: {minLimit: 128, initialLimit: 1024, maxLimit: 1 << 16, lifetime: targetDelay * 3 / 2},
 	// Small writes wait behind these bytes in the peers' sockets and in every log.
 	ClassLargeWrite: {minLimit: 256, initialLimit: 16 << 10, maxLimit: 16 << 10, sharedLimit: 2 << 10, lifetime: 500 * time.Millisecond},
-	ClassLongScan:   {minLimit: 2, initialLimit: 8, maxLimit: 4096, lifetime: 200 * time.Millisecond},
+	ClassLongScan:   {minLimit: 4, initialLimit: 64, maxLimit: 4096, lifetime: 200 * time.Millisecond},
 }
 
 // GetRequestBytes returns the memory of a decoded request.

@@ -4,6 +4,7 @@
 package admission
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -11,12 +12,8 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 )
 
-const (
-	// maxAllowance is the cost that starts between two examinations of a window.
-	maxAllowance = 64
-	// A loop that is busy for maxUtilization of utilizationInterval is saturated.
-	maxUtilization, utilizationInterval = 0.9, 50 * time.Millisecond
-)
+// maxAllowance is the cost that starts between two examinations of a window.
+const maxAllowance = 64
 
 // Options configures a Controller.
 type Options struct {
@@ -27,8 +24,12 @@ type Options struct {
 	MaxLimit int64
 	// GetBusyTime returns the time for which the loop has run callbacks. It may be nil.
 	GetBusyTime func() time.Duration
-	// LacksCores reports whether the node's cores have no idle time, and LacksScanWorkers whether long scans wait for a worker. They may be nil.
-	LacksCores, LacksScanWorkers func() bool
+	// LacksCores reports whether the node's cores have no idle time. It may be nil.
+	LacksCores func() bool
+	// CountWaitingScans returns the long scans that wait for a worker. It may be nil.
+	CountWaitingScans func() int
+	// EstimateBaseDelay returns the time that a request spends on links and disks. It may be nil.
+	EstimateBaseDelay func() time.Duration
 }
 
 // Ticket is a request's part of a window. The zero value holds nothing.
@@ -56,9 +57,7 @@ type Controller struct {
 	// smallCost is the finished cost of ClassSmall when sharingEndTime was last set.
 	smallCost      int64
 	sharingEndTime time.Duration
-	// isLoopSaturated describes the time before sampleTime, when the loop had been busy for busyTime.
-	isLoopSaturated      bool
-	sampleTime, busyTime time.Duration
+	meter          loadMeter
 }
 
 // New returns a Controller with open windows.
@@ -71,6 +70,7 @@ func New(options Options) *Controller {
 		window := &controller.windows[class]
 		window.policy, window.limit, window.updateTime = policy, policy.initialLimit, options.Loop.GetMonotonicTime()-updateInterval
 	}
+	controller.meter = loadMeter{options: &controller.options, minEstimate: math.MaxInt64}
 	controller.initializeBacklog()
 	return controller
 }
@@ -125,18 +125,17 @@ func (controller *Controller) FinishRequest(ticket Ticket) {
 // findFreeCost updates the window of class. The result may be negative.
 func (controller *Controller) findFreeCost(class Class, now time.Duration) int64 {
 	window := &controller.windows[class]
-	runningCost := window.getRunningCost(now)
+	controller.meter.updateSamples(now)
+	runningCost := window.getRunningCost(now, controller.meter.baseDelay)
 	if class == ClassSmall && controller.forwardedCycleTime == controller.options.Loop.GetCycleTime() {
 		runningCost += controller.forwardedCost
 	}
 	if now-window.updateTime >= updateInterval {
 		window.updateLimit(now, runningCost, conditions{
-			hasWaiters: controller.queues[class].GetCount() > 0,
-			isShared:   window.sharedLimit > 0 && controller.hasSmallRequests(now),
-			isSaturated: func() bool {
-				lacksScanWorkers := controller.options.LacksScanWorkers
-				return class == ClassLongScan && lacksScanWorkers != nil && lacksScanWorkers() || controller.isSaturated(now)
-			},
+			hasWaiters:  controller.queues[class].GetCount() > 0,
+			isShared:    window.sharedLimit > 0 && controller.hasSmallRequests(now),
+			baseDelay:   controller.meter.baseDelay,
+			isSaturated: func() bool { return controller.meter.isSaturated(class, runningCost) },
 		})
 	}
 	return window.limit - runningCost
@@ -147,16 +146,6 @@ func (controller *Controller) hasSmallRequests(now time.Duration) bool {
 		controller.smallCost, controller.sharingEndTime = cost, now+sharingTime
 	}
 	return now < controller.sharingEndTime
-}
-
-func (controller *Controller) isSaturated(now time.Duration) bool {
-	options := &controller.options
-	if elapsed := now - controller.sampleTime; elapsed >= utilizationInterval && options.GetBusyTime != nil {
-		busyTime := options.GetBusyTime()
-		controller.isLoopSaturated = float64(busyTime-controller.busyTime) > maxUtilization*float64(elapsed)
-		controller.sampleTime, controller.busyTime = now, busyTime
-	}
-	return controller.isLoopSaturated || options.LacksCores != nil && options.LacksCores()
 }
 
 // Serve is TryStart, Enqueue and FinishRequest for a caller that can afford closures. It either refuses request through respond, or

@@ -92,6 +92,7 @@ func TestOverloadSlowsOnlyTheTenantThatCausesIt(t *testing.T) {
 	const duration = 6 * time.Second
 	node := newModelNode(modelServiceTime, 5*time.Millisecond)
 	heavy := node.offerLoad(0, 5*modelRate, duration, makePuts("heavy", 0))
+	node.controller.options.EstimateBaseDelay = func() time.Duration { return node.ConsumeCPU(0) }
 	node.world.RunFor(time.Second)
 	light := map[string]*tenantLoad{
 		"same connection":  node.offerLoad(0, 500, duration-time.Second, makePuts("light", 0)),
@@ -122,6 +123,28 @@ func TestSlowDisksDoNotLowerTheThroughput(t *testing.T) {
 	node.world.RunFor(4 * time.Second)
 	require.Zero(t, first.refusedCount+later.refusedCount)
 	require.Less(t, later.getP99(), commitDelay*11/10)
+}
+
+// Another program leaves no core idle, and the node's own work alone would take 40% of one.
+func TestLongRoundTripsDoNotLowerTheThroughputOfASaturatedNode(t *testing.T) {
+	const commitDelay = 100 * time.Millisecond
+	node := newModelNode(modelServiceTime*4/10, commitDelay)
+	node.controller.options.LacksCores = func() bool { return true }
+	node.controller.options.EstimateBaseDelay = func() time.Duration { return commitDelay }
+	node.world.RunFor(time.Second)
+	var loads []*tenantLoad
+	for _, duration := range []time.Duration{2 * time.Second, 3 * time.Second} { // The first lets the windows grow.
+		loads = []*tenantLoad{
+			node.offerLoad(0, modelRate, duration, makePuts("tenant", 0)),
+			node.offerLoad(0, 500, duration, func() *pb.Request { return &pb.Request{Direct: true, Scan: &pb.ScanRequest{}} }),
+		}
+		node.world.RunFor(duration)
+	}
+	node.world.RunFor(time.Second)
+	for _, load := range loads {
+		require.Zero(t, load.refusedCount)
+		require.Less(t, load.getP99(), commitDelay*11/10)
+	}
 }
 
 func TestFivefoldBurstWithinTheCapacityDoesNotQueue(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// targetDelay is the mean time that the started requests of a saturated node take. A cutoff takes about as long.
+	// targetDelay is the mean time for which the started requests of a saturated node wait for cores. A cutoff waits about as long.
 	targetDelay = 40 * time.Millisecond
 	// A limit is updated at most once per updateInterval. It follows the throughput within about smoothingTime, and doubles within growthTime.
 	updateInterval, smoothingTime, growthTime = 10 * time.Millisecond, 200 * time.Millisecond, 50 * time.Millisecond
@@ -41,8 +41,8 @@ type window struct {
 }
 
 // getRunningCost also begins a generation if one is due.
-func (window *window) getRunningCost(now time.Duration) (cost int64) {
-	if now-window.generationTime >= window.lifetime {
+func (window *window) getRunningCost(now, baseDelay time.Duration) (cost int64) {
+	if now-window.generationTime >= window.lifetime+baseDelay {
 		window.generationTime, window.generation = now, (window.generation+1)%generationCount
 		window.startedCosts[window.generation] = window.finishedCosts[window.generation].Load()
 	}
@@ -62,16 +62,18 @@ func (window *window) getFinishedCost() (cost int64) {
 // conditions is what a window needs to know of its node.
 type conditions struct {
 	hasWaiters, isShared bool
+	// baseDelay is the time that a request spends on links and disks.
+	baseDelay time.Duration
 	// isSaturated reports whether more running requests would only wait for a core.
 	isSaturated func() bool
 }
 
-// updateLimit applies Little's law to a saturated node: the limit is the cost that finishes within targetDelay. On any other node,
-// the delay is that of disks and links, which a lower limit would not shorten, so the limit grows while requests wait.
+// updateLimit applies Little's law to a saturated node: the limit is the cost that finishes within targetDelay and the base delay.
+// On any other node, a lower limit would only leave cores idle, so the limit grows while requests wait.
 func (window *window) updateLimit(now time.Duration, runningCost int64, node conditions) {
 	elapsed, finishedCost := now-window.updateTime, window.getFinishedCost()
 	window.throughput = (window.throughput*smoothingTime.Seconds() + float64(finishedCost-window.lastFinishedCost)) / (smoothingTime + elapsed).Seconds()
-	sustainableLimit := int64(window.throughput * targetDelay.Seconds())
+	sustainableLimit := int64(window.throughput * (targetDelay + node.baseDelay).Seconds())
 	window.updateTime, window.lastFinishedCost = now, finishedCost
 	moveLimit := func(target int64, duration time.Duration) {
 		window.limit += int64(math.Round(float64(target-window.limit) * min(float64(elapsed)/float64(duration), 1)))
@@ -92,9 +94,9 @@ func (window *window) updateLimit(now time.Duration, runningCost int64, node con
 	window.backlogTime = min(max(window.backlogTime+elapsed, 0), window.maxBurst+maxDoublingCount*doublingInterval)
 	maxLimit := window.maxLimit
 	if node.isShared && window.sharedLimit > 0 {
-		if maxLimit = window.sharedLimit; window.maxBurst > 0 {
+		if maxLimit = window.sharedLimit * int64(1+node.baseDelay/targetDelay); window.maxBurst > 0 {
 			maxLimit <<= max(window.backlogTime-window.maxBurst, 0) / doublingInterval
 		}
 	}
-	window.limit = max(min(window.limit, maxLimit), window.minLimit)
+	window.limit = max(min(window.limit, maxLimit, window.maxLimit), window.minLimit)
 }

@@ -107,6 +107,8 @@ type peer struct {
 	// roundTrip includes the wait for both loops. roundTripSample is the longest one since the last tick.
 	roundTrip       estimator
 	roundTripSample time.Duration
+	// minRoundTrip is the shortest recent one, or zero.
+	minRoundTrip time.Duration
 	// delayedTime is this node's uptime at the last EventDelayed, and slowTime when it last acted on RestrictionSlowNetwork.
 	delayedTime, slowTime time.Duration
 	failures              failureHistory
@@ -499,6 +501,7 @@ func (monitor *Monitor) estimateClock(state *peer, message heartbeat, arrivalTim
 		return
 	}
 	state.roundTripSample = max(state.roundTripSample, min(roundTrip, maxStall))
+	state.recordMinRoundTrip(roundTrip)
 	if earliest := message.wallTime.Add(-arrivalTime); roundTrip <= maxRoundTrip {
 		state.wallOrigin = earliest.Add(roundTrip / 2)
 	} else {

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wilvane/tidemark/internal/transport"
@@ -37,6 +38,17 @@ func (meter *lossMeter) getDelay() time.Duration {
 
 // GetRoundTrip returns the recent time in which this node's loop gets answers from half of its live peers.
 func (monitor *Monitor) GetRoundTrip() time.Duration { return monitor.stats.RoundTrip }
+
+// GetLinkDelay returns the median of the live peers' shortest recent round trips, which hardly includes the wait for any loop.
+func (monitor *Monitor) GetLinkDelay() time.Duration {
+	return monitor.findMedian(0, func(state *peer) (time.Duration, bool) { return state.minRoundTrip, state.isLive })
+}
+
+// recordMinRoundTrip lets the minimum rise by a sixteenth with each sample.
+func (state *peer) recordMinRoundTrip(roundTrip time.Duration) {
+	const growthDivisor, minGrowth = 16, 100 * time.Microsecond
+	state.minRoundTrip = min(roundTrip, cmp.Or(state.minRoundTrip, roundTrip)+state.minRoundTrip/growthDivisor+minGrowth)
+}
 
 // estimateRoundTrip samples each peer's round trip, and returns that of the median link.
 func (monitor *Monitor) estimateRoundTrip() estimate {

@@ -147,7 +147,9 @@ func Start(config Config) (*Node, error) {
 	node.Liveness.SetOutageCallback(node.Store.TransferAroundCutLinks)
 	node.Admission = admission.New(admission.Options{
 		Loop: config.Loop, MaxQueuedBytes: cmp.Or(config.MaxQueuedBytes, defaultMaxQueuedBytes), MaxLimit: config.MaxAdmissionLimit,
-		GetBusyTime: config.GetBusyTime, LacksCores: config.LacksCores, LacksScanWorkers: node.Store.LacksScanWorkers,
+		GetBusyTime: config.GetBusyTime, LacksCores: config.LacksCores, CountWaitingScans: node.Store.CountWaitingScans,
+		// A request waits for the round in progress, and then for its own.
+		EstimateBaseDelay: func() time.Duration { return 2 * (node.Liveness.GetLinkDelay() + node.Store.EstimateSyncDuration()) },
 	})
 	node.Coordinator = coordinator.New(coordinator.Options{
 		Admission: node.Admission,

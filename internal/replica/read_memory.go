@@ -28,11 +28,11 @@ type readMemory struct {
 // sharingTime is how long readMemory.maxSharedCount outlasts the last small read or write.
 const sharingTime = time.Second
 
-// LacksScanWorkers reports whether a read that is not small waits for a core or for memory. It is safe for concurrent use.
-func (host *Host) LacksScanWorkers() bool {
+// CountWaitingScans returns the reads that are not small, and wait for a core or for memory. It is safe for concurrent use.
+func (host *Host) CountWaitingScans() int {
 	host.readMemory.mutex.Lock()
 	defer host.readMemory.mutex.Unlock()
-	return len(host.readMemory.largeReads) > 0
+	return len(host.readMemory.largeReads)
 }
 
 // canRunRead is called under the mutex of readMemory.

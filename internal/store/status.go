@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
@@ -96,8 +98,11 @@ func (store *Store) GetStats() Stats {
 // GetLogSyncDurations returns the histogram of the log's syncs.
 func (store *Store) GetLogSyncDurations() *stagetrace.Histogram { return store.log.GetSyncDurations() }
 
-// LacksScanWorkers is described in replica.Host.
-func (store *Store) LacksScanWorkers() bool { return store.host.LacksScanWorkers() }
+// EstimateSyncDuration is described in raftlog.Log.
+func (store *Store) EstimateSyncDuration() time.Duration { return store.log.EstimateSyncDuration() }
+
+// CountWaitingScans is described in replica.Host.
+func (store *Store) CountWaitingScans() int { return store.host.CountWaitingScans() }
 
 // GetStages returns the recorder of the node's requests.
 func (store *Store) GetStages() *stagetrace.Recorder { return store.host.Stages }
