@@ -2,9 +2,96 @@
 
 ## Problem
 
-A node's queues and budgets were first come, first served, and knew neither a request's tenant nor its deadline.
+A node started 1,024 requests per cycle, whatever they cost afterwards. Its queues and budgets were first come, first served, and knew neither a request's tenant nor its deadline.
+In a model-labelled study of 0.13.0, overload failed 24 to 88% of a light client's purges. One tenant's large values, counts or slow key delayed or failed all others.
 
-## Questions for separate machines
+## Design
 
-1. Does the fivefold burst meet a closed window, when round trips of 2 to 4 ms and stolen time make its median latency as long as the target?
-2. What happens beyond the capacity, when each node has its own cores?
+`admission.Controller` decides for streams, unary calls, forwarded requests and the simulation. Each **class** has a window of running cost and a queue. A unit of cost is 1 KiB of a decoded request, four written rows or 64 scanned ones.
+
+| Class, in the order of starting | Reserved | At most | Saturated when |
+|---|---|---|---|
+| Cutoffs | 256 | 4,096 | The loop is 90% busy, or a third busy while no core is idle |
+| Purges | 24 | 24 beside small requests, doubling after 10 s of backlog; otherwise 768 | The same |
+| Small requests | 128 | 65,536 | The same |
+| Writes above 32 KiB | One | 2 MiB and one more write beside small requests; otherwise 16 MiB | The same |
+| Scans above 200 rows, or without a limit | 4 | 4,096. Half of the cores run them beside small requests | The loop is 90% busy, or most of them wait for a worker |
+
+| Rule | Reason |
+|---|---|
+| A saturated window is its throughput times the target. Any other doubles each 50 ms while requests wait | Little's law. Without saturation the delay is that of disks and links, and a limit would only idle cores |
+| The target is 40 ms plus the base delay, which is twice the round trip and the sync | [Below](#wrong-guesses) |
+| A request counts for 60 to 120 ms; longer in the other classes | Those of a stalled shard must not close the window |
+| The queue is a tree of users, connections, and the first two elements of the key, with deficit round robin at each level | No list of tenants. The second element separates the tenants of keys such as `("messages", tenant)` |
+| The longest flow is refused at the memory limit. After 1 s of backlog, so is a small request that has waited 250 ms | A light flow has a short queue of its own |
+| A backlogged stream gets a credit: its running requests, plus its share of two windows | The excess waits in the client, where it costs the node nothing |
+| A forwarded request takes a turn on its gateway, and counts on the node that serves it | A ticket on both could wait for itself. The cluster's own requests carry no timeout, and never wait |
+| A prefix gets a third of a gateway's slots, and a shard half | One slow key leaves room even on its own shard |
+| The timeout ends a wait in those queues, in the queue of a counter, and a gateway's retries | Each precedes the log. The steps of a cross-shard write are commands, which pass no admission |
+
+The Go client uses the same queue for its backlog, its purges and its large calls. It hashes only calls that one message has left behind. In an [overload](limiter.md) it fails the longest flow first.
+
+## Cost without overload
+
+A request takes one comparison, two additions and one atomic addition: 15 ns, without an allocation. Every 64th reads the clock. In `perf` at 15,000 rows/s, the mechanism's functions had **0.15%** of the servers' samples.
+A queued request costs 220 ns more, if each is of another tenant. That made the earlier groups of 16 unnecessary.
+
+## Separate machines
+
+The questions were whether the fivefold burst meets a closed window, when round trips and stolen time make its latency as long as the target, and what happens beyond the capacity.
+`fleet-burst` ran alternately on 21 four-core servers with 8 shards each, without flushes. **This was the first version, with the wrong signal of saturation and no base delay.** The final one was not run there.
+
+| In order | Rows/s per core | The median generator's write p50 / p99, ms | The slowest one's p99 | Failed calls |
+|---|---|---|---|---|
+| New; old | 20,051; 20,781 | 51 / 140; 46 / 141 | **680**; 311 | 1; 0 |
+| New; old | 20,907; 20,852 | 48 / 140; 47 / 106 | **1,647**; 163 | 0; 0 |
+| New; old | 21,011; 21,498 | 45 / 111; 45 / 101 | 134; 254 | 0; 0 |
+| Three times that load: new; old | 27,706; 29,019 | 2,146 / 6,029; 1,294 / 4,162 | 8,159; 13,369 | **188,882**; 97 |
+
+The machines were 49% and 64% busy, and their threads still waited for cores half as long as they ran, or longer. That counted as saturation, so windows shrank for a delay that was the network's.
+
+## Wrong guesses
+
+- **Waiting for a core is no sign of saturation,** as above. The signal is now the idle time of the process's cores.
+- **Saturation is no proof that the delay is the node's own.** A model tester added round trips of 50 ms and a busy neighbor on each core. Every window fell to its minimum: 9,900 writes/s against 92,000 in 0.13.0, and 28% of
+  500 short scans per second failed, because scans without a limit ran two at a time. With the base delay, that case has 83,000 writes/s and no failure.
+- **The base delay cannot be measured under load.** Round trips and syncs both include the loop's cycles, and even their recent minima ran away: the base reached 1.2 s, and a light client's p99 2.4 to 6 s at five times the capacity.
+  Samples of 50 ms with an idle loop still raised it, because a loop that waits for its core looks idle. It now rises only after a whole second below a third.
+- **The client's sweep took 70% of its core** once the backlog was a tree, because each call is several cache misses, 50 times a second. Goodput fell to a third. A long backlog is now visited at most each second, unless a route changes.
+- **A credit that ends at once** lets 4,096 calls renew the backlog, which the node then refuses. It now doubles in each round trip.
+- **A credit for every stream** held one that was below its share at a p99 of 1.2 s, against 0.3 s without. Only streams with a queue get one.
+- **Shedding down to a count** failed 4% of the other tenants' calls on a shared client: with the hot flow gone, theirs were the longest. No call is shed before 100 ms.
+- **A gateway retried the leader's refusals,** and 6,000 gRPC callers got 5,900 writes/s against 9,600 before. Forwarded requests now wait a second, and the refusal goes to the caller: 10,600 against 7,600.
+- **Requests that counted for 200 to 400 ms** probably let 1,000 stalled adds per second fill a saturated window: others had a p99 of 217 ms, and then 84.
+
+The figures of that list are single runs on a busy machine, mostly with five nodes on one core.
+
+## The same kind elsewhere
+
+| Case | Change | Before; after |
+|---|---|---|
+| Balancing of 30 batches of 500 rows per second | A large write is up to four samples for the split key. A child needed 25 s of samples | The busiest node sends 12 times the median's bytes; 1.2 times |
+| 8,000 idle connections of `admin` under 256 MiB | That user is sure of a quarter of the budget, and no longer exempt | 394 MiB; 124 MiB |
+| A gateway's window of rows, and a stream's long scans | Prefixes take turns | A get was the last of 201; among the first 50 |
+
+## Interactions
+
+A quarter of the simulation's seeds have windows of two, and give every fifth request a timeout of 3 ms. The mechanism only delays or refuses an attempt before the log, as a network may, so it has no exhaustive model.
+
+| With | Test, or why there is none |
+|---|---|
+| Splits, merges, moves, recovery, old and full disks, erasure, holds, seals | Those seeds. A waiting request has touched no shard, and finds its own when it starts |
+| Cross-shard writes | `TestAddThatOutwaitsItsTimeoutIsNotLogged`, `TestLeaderAdmitsForwardedRequestsButNotThoseOfTheCluster` |
+| Purges and cutoffs | `TestOverloadSlowsOnlyTheTenantThatCausesIt`, `TestBulkPurgesFailNoCallAndDelayNoOther`. A cutoff's wait shortens its timeout. A gateway's purge does not queue again at the leader |
+| Loads, undo, feeds, backups, restores | They keep their own limits. A load's chunks pass no window |
+| Roles | Authorization follows admission, so it is as recent as before |
+| Mixed releases | 0.13.0 ignores both new fields. Its gateways send no timeout, so their requests start at once, and its clients still get refusals |
+
+## What stands in the way
+
+- **An overload of the network or the followers alone** closes no window, so nothing is fair there. Heartbeats carry the peers' utilization, which could be a second signal.
+- **A hot page on a shared client:** up to 16,384 calls are in the sockets while the node is not saturated, and no queue can reorder those. That is a guess from the arithmetic. It needs a window by delay in the client, or coalescing of equal reads.
+- **Writes of 20 KB from 2,000 callers** had 1,215 and 2,252 calls/s against 1,832 and 1,720, and 0.45 to 0.62 times as many if all values were equal. Smaller batches compress less.
+- **The client still needs 2.5 s of growth** before it sheds, so the overloader's own calls wait for seconds at first.
+- **Fixed pools remain shared:** a shard's 1,024 unfinished cross-shard writes, the proposal budget, and the client's `MaxPendingCalls`. Tenants' stored objects, such as seals and policies, were not examined.
+- Leaders still move while all nodes are saturated.

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// Once small requests have queued for burstDuration, one whose turn comes after maxQueueDelay is refused. A flow that asks
+	// Once small requests have queued for defaultBurstDuration, one whose turn comes after maxQueueDelay is refused. A flow that asks
 	// for less than an equal share has a short queue of its own, and so is not.
-	burstDuration, maxQueueDelay, maxPeerQueueDelay = time.Second, 250 * time.Millisecond, time.Second
+	defaultBurstDuration, maxQueueDelay, maxPeerQueueDelay = time.Second, 250 * time.Millisecond, time.Second
 	// Clients get credits once small requests have queued for creditDelay. A backlog ends when none has for backlogLifetime.
 	creditDelay, backlogLifetime = 100 * time.Millisecond, 200 * time.Millisecond
 	// The credits of all connections queue creditFactor windows, so that a client's round trip leaves the window no gap.
@@ -79,7 +79,8 @@ func (controller *Controller) initializeBacklog() {
 		failure.HasBacklog = hasBacklog
 		return &pb.Response{Error: failure}
 	}
-	controller.delayRefusal = newRefusal(true, "this node has had a backlog for over %v, and the request has waited for over %v", burstDuration, maxQueueDelay)
+	controller.delayRefusal = newRefusal(true, "this node has had a backlog for over %v, and the request has waited for over %v",
+		controller.options.BurstDuration, maxQueueDelay)
 	controller.memoryRefusal = newRefusal(true, "the waiting requests reach this node's limit of %d bytes, and this one was in the longest queue",
 		controller.options.MaxQueuedBytes)
 	controller.expiryRefusal = newRefusal(false, "the request has waited too long to finish within its timeout_milliseconds")
@@ -203,7 +204,7 @@ func (controller *Controller) dispatchRequests() {
 
 func (controller *Controller) dispatchClass(class Class, now time.Duration) {
 	queue, stats := &controller.queues[class], &controller.stats[class]
-	isOverloaded := class == ClassSmall && now-controller.backlogStartTime > burstDuration
+	isOverloaded := class == ClassSmall && now-controller.backlogStartTime > controller.options.BurstDuration
 	for freeCost := controller.findFreeCost(class, now); freeCost > 0 && queue.GetCount() > 0; {
 		next := queue.PopNext()
 		switch waitTime := now - next.queueTime; {

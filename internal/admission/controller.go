@@ -4,6 +4,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ type Options struct {
 	MaxQueuedBytes int64
 	// MaxLimit, unless it is zero, bounds every window, so that a simulation's few requests queue.
 	MaxLimit int64
+	// BurstDuration replaces defaultBurstDuration in tests, unless it is zero.
+	BurstDuration time.Duration
 	// GetBusyTime returns the time for which the loop has run callbacks. It may be nil.
 	GetBusyTime func() time.Duration
 	// LacksCores reports whether the node's cores have no idle time. It may be nil.
@@ -62,6 +65,7 @@ type Controller struct {
 
 // New returns a Controller with open windows.
 func New(options Options) *Controller {
+	options.BurstDuration = cmp.Or(options.BurstDuration, defaultBurstDuration)
 	controller := &Controller{options: options}
 	for class, policy := range policies {
 		if limit := options.MaxLimit; limit != 0 {

@@ -16,6 +16,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A shard stays unavailable after its only node accepts the loss of a table](accepted-loss-dead-shard.md) | open |
 | [A read on the loop waits for the disk to update a table's access time](access-time-stalls-loop.md) | fixed |
 | [An unfinished cross-shard write keeps its purged values while a shard has no quorum](acknowledged-value-stays.md) | partly fixed |
+| [Idle connections of admin take a node above its memory](admin-connections-unbounded.md) | fixed |
 | [An advertised address kept a trailing carriage return](advertise-whitespace.md) | fixed |
 | [`tidemark.aio` sends queued calls to a successor](aio-queued-call-reaches-successor.md) | fixed |
 | [A call of `tidemark.aio` can take twice its timeout](aio-timeout-doubles.md) | fixed |
@@ -221,6 +222,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A load into a held, restored shard returned the rows of a purge that it did not name](held-load-ignores-undone-purge.md) | fixed |
 | [A hold loses the receipt and name of a purge whose shard was ahead of the directory](held-name-expired.md) | fixed |
 | [A restore could give a held tombstone the ID of another purge](held-tombstone-gets-other-id.md) | fixed |
+| [A node decodes its log on one core when it starts](hidden-core-count.md) | fixed |
 | [The first scan reads every loaded row that a purge hides](hidden-loaded-rows-slow-first-scan.md) | fixed |
 | [After the history is raised, no shard evicts the stored results of writes](history-raise-results.md) | fixed |
 | [A hold that is created on a full disk keeps purges of other rows from freeing it](hold-blocks-full-disk.md) | fixed |
@@ -791,6 +793,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [After a step forwards, a shorter `--keep` was refused although every base was recent](wall-time-ages-backup-bases.md) | fixed |
 | [A feed that starts "now" starts at its first iteration](watch-starts-at-first-iteration.md) | fixed |
 | [Nested holds stop the cluster's watermark](watermark-limit-stall.md) | fixed |
+| [Admission windows fall to their minimum behind long round trips](window-collapse.md) | fixed |
 | [A scan with written_after pays for point-deleted rows every time](written-after-latency.md) | fixed |
 | [A zero timestamp dropped its precondition](zero-timestamp-precondition.md) | fixed |
 | [A decommission while its zone's other nodes restart puts three voters in one zone](zone-majority-placement.md) | fixed |

@@ -15,6 +15,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/limiter"
+	"github.com/wilvane/tidemark/internal/server/backend"
 	"github.com/wilvane/tidemark/internal/server/guard"
 )
 
@@ -167,4 +168,12 @@ func TestDirectReadRefusesAnotherNodesReplica(t *testing.T) {
 			require.Equal(t, expected, failure == nil, "%v: %v", request, failure)
 		}
 	}
+}
+
+type manyCoreExecutor struct{ env.Executor }
+
+func (manyCoreExecutor) GetCoreCount() int { return 7 }
+
+func TestWrappedExecutorReportsItsCores(t *testing.T) {
+	require.Equal(t, 7, env.GetCoreCount(NewServer(backend.New(1<<20)).WrapExecutor(manyCoreExecutor{})))
 }

@@ -38,7 +38,9 @@ func startGRPCServer(t testing.TB, budgetBytes int64, serve serveFunc, options .
 	loop, err := osenv.NewLoop()
 	require.NoError(t, err)
 	server := NewServer(backend.New(budgetBytes))
-	server.Loop, server.Node = loop, &node.Node{Admission: admission.New(admission.Options{Loop: loop, MaxQueuedBytes: budgetBytes / 2})}
+	// Refusals by delay depend on the speed of the machine. runModel tests them in virtual time.
+	controller := admission.New(admission.Options{Loop: loop, MaxQueuedBytes: budgetBytes / 2, BurstDuration: time.Hour})
+	server.Loop, server.Node = loop, &node.Node{Admission: controller}
 	server.GetIdentity = func() recipient.Identity { return recipient.Identity{ClusterID: 1, NodeID: 1} }
 	server.CreateGRPCServer()
 	server.RegisterService(serve, stagetrace.NewRecorder(server.Loop))
