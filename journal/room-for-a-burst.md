@@ -1,4 +1,6 @@
-# A primary only with room for five times its load
+# How much room a primary needs
+
+The first decision gave every primary room for five times its load. [The present rule](#the-reserve-follows-the-stolen-time) keeps that reserve only on hosts that steal time.
 
 ## Problem
 
@@ -91,3 +93,45 @@ requests instead of 45%, and 0.1% of the requests may then meet a full loop inst
 - **Shards are too small.** With 8 per node instead of 75, either release stores 1.2 to 1.6 times the rows per core when it flushes. Larger shards need snapshots of finished files.
 - **Spread nodes save nothing in total.** They sync less often and send 30% fewer bytes, but flush 14% more often, and [hedges](fastest-followers.md) cost CPU. No run separated these.
 - **Requests still wait for two round trips and their ticks,** at four to five times the limit.
+
+## The reserve follows the stolen time
+
+Two things changed after those runs: [shards became larger](large-shards.md), and [flushes no longer stop the loop](flushes-and-the-loop.md), which had hit a primary's threefold requests.
+So the limits of 30 / 40% were compared with 60 / 75% again, with 8 shards per node. Pairs are write / read p99 in ms.
+
+| A quiet 32-core EPYC, alternating, at `f3903f00` | 30 / 40%: spread | 60 / 75%: primaries |
+|---|---|---|
+| `fleet-rate`, 12 s: rows/s per core | 12,898; 13,921; 14,900 | 16,413; 14,929; 16,451 |
+| Its p99 | 21.3 / 11.0; 20.2 / 9.7; 19.5 / 8.9 | 17.9 / 8.4; 20.0 / 10.0; 19.3 / 9.3 |
+| `fleet-burst`: rows/s per core | 18,231; 17,525; 19,522 | 21,344; 19,717; 19,894 |
+| Its p99 | 26.8 / 15.0; 28.7 / 17.0; 26.1 / 14.9 | 21.3 / 14.7; 30.7 / 19.3; 26.8 / 17.8 |
+
+**There primaries gain 18%, with equal p99s at the normal rate, and a read p99 up to a fifth higher in a burst.** The best burst was the one in which no cell spread. The host took at most 1% of the time.
+
+On 21 machines whose median leader lost 10% or more to its host, and before the fix of the flushes, the wide limits gained 4 and 9%. Their read p99 was 4.1 and 3.7 echoes, against 2.1, 1.7 and 4.0.
+A stall of T delays the requests of T / (1 - utilization), so a busy loop suffers more from the same host. The utilization alone cannot tell the two places apart: a primary is 50% busy in both.
+
+**Decision:** the limits are 60 / 75%, less seven times the recent peak of the stolen share, and less at most 35 points. That peak decays in two minutes.
+
+| The model at the normal load, with the recorded steal | Transfers/s | Requests on primaries |
+|---|---|---|
+| A mean over 15 s | 6.7 | 21% |
+| **The peak, with a decay of 2 minutes** | 3.9 | 6% |
+| 10 minutes; an hour | 3.3 | 4% |
+
+| 21 machines at `c24d3aaa`, in order; 15 s each | Rows/s per core | Read | Write | Echo | Transfers/s |
+|---|---|---|---|---|---|
+| **This rule** | 12,365 | 9.7 / 29.7 | 16.5 / 41.0 | 2.24 / 15.4 | 2.2 |
+| No primaries | 12,673 | 9.8 / 30.5 | 16.8 / 43.0 | 2.32 / 17.1 | 0.6 |
+| 0.13.0 with 75 shards per node | 9,674 | 9.9 / 44.5 | 17.5 / 57.6 | 2.30 / 25.6 | 22 |
+| **This rule** | 12,129 | 10.9 / 58.1 | 18.2 / 69.6 | 2.69 / 26.8 | 4.1 |
+| No primaries | 12,294 | 9.9 / 34.0 | 17.2 / 45.8 | 2.19 / 16.1 | 0.9 |
+| 0.13.0 | 9,192 | 12.0 / 60.7 | 20.0 / 75.8 | 3.05 / 25.3 | 8.0 |
+| **This rule** | 13,504 | 9.5 / 36.1 | 15.0 / 49.2 | 2.54 / 16.4 | 4.8 |
+| No primaries | 13,045 | 9.7 / 33.0 | 16.2 / 44.5 | 2.56 / 17.0 | 3.5 |
+| 0.13.0 | 9,868 | 10.7 / 40.7 | 18.6 / 51.7 | 2.41 / 17.9 | 0.8 |
+
+Pairs are the median generator's p50 / p99 in ms. The median leader lost 3 to 11% to its host, so 17 or 18 nodes led, and the rule did as well as no primaries: its read p99 was 1.9, 2.2 and 2.2 echoes, against 1.8, 2.1 and 1.9.
+It made more transfers. **No separate machines without steal were available,** so the gain of the primaries is shown only on loopback.
+
+The model's tests of primaries have their original load and limits again. With the recorded steal they require primaries only at a fifth of the normal load.
