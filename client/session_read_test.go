@@ -68,6 +68,24 @@ func TestSessionReadPassesASilentOrRefusingNode(t *testing.T) {
 	}
 }
 
+// A follower refuses every session read while it lags, and below cluster version 7.
+func TestSessionReadThatAFollowerRefusesGoesToTheLeaderAtOnce(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startVirtualCluster(t, func(node uint32, _ *pb.Request) *pb.Response {
+			if node != 1 {
+				return newRefusal(pb.ErrorCode_ERROR_CODE_NOT_LEADER)
+			}
+			return newNodeRow(node)
+		})
+		cluster.addresses[1].Zone = "b"
+		client, startTime := cluster.dial(t, Options{Zone: "b"}), time.Now()
+		for range 20 {
+			assert.EqualValues(t, 1, findAnsweringNode(client.NewSession().BindContext(t.Context()), t, client))
+		}
+		assert.Zero(t, time.Since(startTime))
+	})
+}
+
 func TestHedgesStayWithinTheirBudget(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		const readCount = 2000

@@ -41,6 +41,8 @@ timestamp is at least the token's, and the token is at least everything that the
 - **The role `admin` must lack the permission.** Otherwise every removal of an administrator would need every node.
 - **A follower waited for its 50 ms tick** after a write that crosses shards. It asked its leader once, before the resolution had arrived there, and the leader
   announced no later commit. A scripted test measured 51 ms. The leader now announces the resolutions that follow such a request, and the test requires 25 ms.
+- **A follower's refusal was treated as an outage.** Below cluster version 7, a client with a zone had a read p99 of 287 ms, because each retry took a backoff
+  and a part of the shard's retry budget. The leader is now asked at once, and the same run had 7 ms.
 - **A restore replaces the roles,** and with them the counts. It now keeps the target's counts, and counts itself if the target had granted the permission.
 - **A hedge must not cancel a read of several shards,** because other reads share its floor poll.
 - **The start of a feed raises the token.** A session read after it could otherwise precede the start, and miss the changes in between.
@@ -138,7 +140,7 @@ and a page of 10 KB instead of an echo. The target leaves 1.1 ms, so it needs a 
 | Latest, after it | 4.89 / 10.2, 4.54 / 10.8, 4.51 / 9.5 | 78.0, 72.0, 71.9 |
 | Session | 2.19 / 8.3, 2.24 / 5.6, 2.19 / 6.7 | 76.1, 70.9, 73.6 |
 
-The default read is no slower. A wrong guess: session reads would save CPU. One confirmation already serves all reads of a tick, and the hedges cost about as much.
+The default read is no slower. A wrong guess: session reads would save CPU. One confirmation already serves all reads of a tick, and the hedges probably cost what the confirmations did.
 These session runs had 2, 16 and 15 leadership transfers, and the others none. That was not traced.
 
 ### Pauses

@@ -30,6 +30,8 @@ type Retry struct {
 	doublingCount uint8
 	// mayHaveApplied is set once an attempt of a write has an unknown outcome.
 	mayHaveApplied bool
+	// hasSkippedLeader is set while the last attempt is one that SelectSessionNode has sent to a follower.
+	hasSkippedLeader bool
 }
 
 // SelectNode returns the node for the next attempt: the hinted leader, unless it is unavailable or
@@ -42,7 +44,7 @@ func (retry *Retry) SelectNode(route *pb.Route, isAvailable func(identity.NodeID
 	if retry.lastFailure.GetCode() == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
 		silentNode = retry.node
 	}
-	retry.route, retry.node = route, 0
+	retry.route, retry.node, retry.hasSkippedLeader = route, 0, false
 	isLeaderAvailable := leader != 0 && isAvailable(leader)
 	if isLeaderAvailable {
 		retry.node = leader
@@ -105,9 +107,9 @@ func (retry *Retry) GetRequiredIDTimestamp() uint64 {
 }
 
 // GetBackoff returns the delay before the next attempt, given the request's current route and a
-// random jitter in [0, 1). A newer route is tried at once.
+// random jitter in [0, 1). A newer route is tried at once, and so is a skipped leader.
 func (retry *Retry) GetBackoff(route *pb.Route, jitter float64) time.Duration {
-	if route != retry.route && IsRouteFailure(retry.lastFailure) {
+	if (route != retry.route || retry.hasSkippedLeader) && IsRouteFailure(retry.lastFailure) {
 		return 0
 	}
 	backoff := getBackoff(retry.waitTime)

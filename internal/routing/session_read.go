@@ -52,7 +52,7 @@ func (retry *Retry) SelectSessionNode(route *pb.Route, connections Connections, 
 		}
 	}
 	if selected != 0 {
-		retry.route, retry.node = route, selected
+		retry.route, retry.node, retry.hasSkippedLeader = route, selected, selected != identity.NodeID(route.LeaderNodeId)
 	}
 	return selected
 }
