@@ -48,7 +48,7 @@ A policy is its tick and batch in ms. "Steps" are the expedited steps with the d
 | 5 / 10, immediate, steps | 5.52 | 10.7 / 20.7 | 13.9 / 27.5 | 28.2 |
 
 At three times the rate, 4 / 12 with both changes took 12.3 cores against 11.9, and a write 24.8 / 54.7 against 27.0 / 58.0. Reads were equal.
-The bold rows are the measured policies nearest to the defaults, whose batches were then lengthened to save CPU on one machine. **The defaults themselves were not among the policies.**
+The bold rows are the measured policies nearest to the defaults, whose batches were then lengthened to save CPU on one machine. **The defaults themselves have not run here.**
 
 **Hedges cost about 1%,** with 6% of the peers' packets. [The earlier 7%](fastest-followers.md#options) was measured while 12% of the batches were hedged.
 
@@ -91,7 +91,19 @@ Whole builds then alternated three times with flushes, for 7 s each. The new one
 | | 9,885; 10.6 / 27.7; 5.3 / 11.3 | 9,647; 8.1 / 24.7; 4.9 / 10.8 |
 | 100%, three runs | Not run | 5,435 to 6,265; 19 / 35 to 41; 5.2 / 14 to 17 |
 
-The read p99 of `fleet-rate` had no room below its limit, hence 3.5 / 14.
+The read p99 of `fleet-rate` had no room below its limit, hence 3.5 / 14. Three more rounds of 10 s compared those defaults, with a few unrelated commits. The host was busy during the first old run, whose cells spread.
+
+| Rows/s per core; write; read | Before | After |
+|---|---|---|
+| `fleet-rate`, 18 nodes, with flushes | 10,721; 12.2 / 25.3; 5.5 / 14.4 | 15,208; 8.1 / 19.1; 4.2 / 9.3 |
+| | 16,494; 10.2 / 19.7; 4.0 / 9.4 | 16,561; 7.7 / 18.4; 3.9 / 8.4 |
+| | 16,414; 10.2 / 20.0; 4.0 / 9.2 | 16,450; 7.7 / 18.6; 3.9 / 8.5 |
+| `light` | 7,234; 3.4 / 6.1; 1.3 / 2.6 | 7,394; 3.4 / **14.1**; 1.3 / 5.6 |
+| | 7,837; 5.6 / 12.7; 2.1 / 4.7 | 7,300; 3.4 / 6.3; 1.3 / 2.4 |
+| | 7,124; 3.3 / 6.3; 1.3 / 2.5 | 7,504; 3.7 / **16.1**; 1.4 / 6.0 |
+
+**In the two quiet pairs the CPU is equal, a write's median is 24% lower, and the p99s are 7 and 9% lower.** A node of `light` is near 3,000 requests per second, and the high p99s are probably those of
+one that crosses that rate. The step there is now larger.
 
 ## Not kept: ticks that follow the neighbors
 
