@@ -1,7 +1,7 @@
 # Trial of counter groups, session reads, admission and primaries
 
 A model tester that wrote none of the code ran 5 to 10 nodes as processes, each in its own network namespace, on one machine that other work kept busy.
-Each timing is a single run, so only large differences mean anything. It found no wrong answer, and [one regression](bugs/window-collapse.md), which is fixed.
+Each timing is a single run, so only large differences mean anything. It found no wrong answer, but [one regression](bugs/window-collapse.md) and [one wrong exit code](bugs/predecessor-token-exit-code.md). Both are fixed.
 
 ## Method
 
@@ -22,6 +22,8 @@ To show that the checker can fail, one build had two bugs: a group ignored chang
 | Tokens | 17 kinds of result that show a purge in Python, 13 in TypeScript and 7 on the command line | Each raised the token to the commit. |
 | Token files | Truncated, doubled, 10 MB, with a byte order mark, or with impossible timestamps | Each was refused with its cause. A read of several shards is a latest read, and ignores a timestamp in the future. |
 | Revocation | Seven kinds of removal while a node was paused | Each failed, as did its repetition and `role wait`. After the node resumed, all nodes refused the read. |
+| | 124 revocations with up to four cut links of a node, or followed by its restart on an older disk | None of the 81 that succeeded left a read possible. All 43 with an isolated node failed. |
+| Recovery | A successor that had lost the session's last write | An open Python session, its token and a token file were each refused. |
 | [Admission](admission.md) | 6,000 callers with short timeouts on two cores, with faults | No write that was reported as unapplied had applied. No request remained queued or active. |
 | Clients and nodes built with `-race` | 40 s of that load with faults | No report |
 
@@ -51,7 +53,7 @@ If the round trip instead rises from 2 to 52 ms during that load, the base delay
 
 ## Limits
 
-- Session reads were up to 4 s stale under faults, and once 12 s in the slow build with `-race`. Only the session's own results bound them.
+- A session read was 5.5 s stale just after a node had resumed from a pause of that length, and up to 12 s in the slow build with `-race`. Only the session's own results bound that.
 - `--session` replaces a symbolic link by a file.
 - 64 callers that each wait for their write once reached 56% of 0.13.0's rate. Eight other runs, with 16 to 256 callers, reached 83% to 102%. A pacer that has measured a low rate may keep its long ticks for 8 s; that is a guess.
-- Not tried: slow disks, clocks that differ, stolen time and so the primaries' reserve, a revocation during a partition, and sessions across a restore or a recovery.
+- Not tried: slow disks, clocks that differ, stolen time and so the primaries' reserve, and sessions across a restore.

@@ -44,7 +44,9 @@ func (app *app) joinSession(ctx context.Context, cluster *client.Client) (_ cont
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		err = saveToken() // A write must not apply if its token cannot be saved.
 	}
-	if _, isClientError := errors.AsType[*client.Error](err); isClientError {
+	if errors.Is(err, client.ErrPreconditionFailed) { // A predecessor's token also matches ErrClusterReplaced, but nothing was sent.
+		return nil, nil, newExitError(exitPreconditionFailed, "--session %s: %w; remove the file to start a new session", app.sessionPath, err)
+	} else if _, isClientError := errors.AsType[*client.Error](err); isClientError {
 		return nil, nil, fmt.Errorf("--session %s: %w", app.sessionPath, err)
 	} else if err != nil {
 		return nil, nil, newInputError("--session %s: %w", app.sessionPath, err)

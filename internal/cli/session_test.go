@@ -9,6 +9,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/local"
+	"github.com/wilvane/tidemark/internal/local/localtest"
 	"github.com/wilvane/tidemark/internal/session"
 )
 
@@ -49,4 +50,22 @@ func TestSessionFileContinuesASessionOfAUserWithThePermission(t *testing.T) {
 		require.Equal(t, content, string(actual))
 	}
 	require.NotContains(t, cluster.requireExit(exitSuccess, "get", "a/2").stdout, "refused")
+}
+
+func TestSessionFileOfAPredecessorIsAFailedPrecondition(t *testing.T) {
+	t.Parallel()
+	cluster, path := localtest.StartCluster(t, local.Options{}), filepath.Join(t.TempDir(), "token")
+	runner := newCommandRunner(t, cluster)
+	runner.requireExit(exitSuccess, "put", "key", "first", "--session", path)
+	require.NoError(t, cluster.Kill())
+	require.NoError(t, cluster.RemoveWitnesses())
+	for _, node := range cluster.Nodes[:4] {
+		require.NoError(t, cluster.StartProcess(node))
+	}
+	runner.waitForOutput("status", "UNAVAILABLE", "4 of 5 answer", "'tidemark recover'; missing on node 5;")
+	runner.requireExit(exitSuccess, "recover", "--yes")
+
+	refused := runner.requireExit(exitPreconditionFailed, "put", "key", "second", "--session", path)
+	require.Contains(t, refused.stderr, "remove the file to start a new session")
+	require.Contains(t, runner.requireExit(exitSuccess, "get", "key").stdout, "first")
 }

@@ -484,6 +484,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [After a power loss, a shard waits for a voter that a given-up move has erased](power-loss-waits-for-erased-voter.md) | fixed |
 | [After a lossy recovery, the import of a predecessor's export dropped rows that no deletion covered](predecessor-export-loses-rows.md) | fixed |
 | [A member of a successor started with its predecessor's manifest](predecessor-manifest-accepted.md) | fixed |
+| [A predecessor's session file gave the exit code of an unknown outcome](predecessor-token-exit-code.md) | fixed |
 | [A reused buffer widened a prefix span](prefix-span-aliasing.md) | fixed |
 | [A shard without a quorum delayed the erasure of other shards' rows](prepared-write-delays-erasure.md) | fixed |
 | [A node whose change files all fail keeps its leaderships, because its small probe succeeds](probe-hides-failed-uploads.md) | fixed |
