@@ -16,11 +16,45 @@ A shard is between half and all of its split size, so a limit of 7 GiB gives a m
 | Few shards are ever due to merge at once | After an upgrade, all are. Each merge of over 16 MiB waits for a random time, so that a node starts 2 MiB/s. A token bucket would start every node's first merge at the finalization. Slow copies would keep shards from moving, and fail at any stall. |
 | The merge of a purged bound may copy a quarter of the limit | It stays at 384 MiB, because an erasure waits for it. |
 | A receiver with space for one shard has it for all eight of a repair | The planner sums the moves to each node. |
+| A restore's shards of 384 MiB are a good start | Its bounds stay, so 9 TB would keep 18,000 shards. They now have up to 8 GiB of rows, and take turns, so that every node has work. |
 | The leader can send all snapshots | Followers send them. |
 | The log outlasts a snapshot | It already does: it may grow by the size of the node's tables meanwhile. |
 | Timeouts | None covers a whole shard. Snapshots, merges, digests and backups' bases time each chunk, page or part. |
 | Balance on a small cluster | Unchanged: a shard still splits above an eighth of a node's bytes, and by load. |
 
-## Question for separate machines
+## On 5 GiB of real rows
 
-How long do a move, a split, a merge, an erasure and a promotion take with 5 GiB of real rows, and what do they cost the foreground p99? Five such replicas do not fit beside other work on one machine.
+The question for separate machines was how long each operation takes, and what it costs the foreground. Five such replicas did not fit beside other work on one machine.
+[`experiments/large-shards`](../experiments/large-shards/README.md) ran once on six four-core machines with one shard of 5.1 GiB in about 90 tables, at 10,000 rows/s. A plain TCP stream between two machines reached 141 MiB/s.
+Without an operation, the p99 of writes and reads was 19 and 15 ms, or 25 and 21, and once 99 and 96: these hosts are noisy.
+
+| Operation | Time | Write; read p99, ms | Notes |
+|---|---|---|---|
+| Move, under load | 30 s; a second took about 60 | 19; 13 in its first 12 s | The link's limit, and then the first pacer's. Without load, 75 s. |
+| Split | 2.8 s | 36; 30 | The longest write took 142 ms. |
+| Merge of a quarter, 2.3 GB of records | 121 s | 35; 28 in its first 30 s | 180 CPU s. One chunk is in flight at a time, so the log's latency limits it to 19 MB/s. |
+| 100,000 overlapping range deletes | | 52; 52 afterwards | The median read took 17 ms, against 7 to 42 before. The limit is tenfold. |
+| The leader is killed with those in its write buffer of 170 MB, at 100,000 rows/s | The longest write took 195 ms | | No call failed. The limit is 10 s. |
+| Erasure of ten tenants, and of the rows that those deletes hid in every channel | 142 s, within a deadline of 3 min | 64; 60 in its first minute | Each replica wrote twice its size, at about 60 MB/s. The default deadline needs no such rate. |
+
+No run had a wrong answer or a failed call.
+
+## What remains
+
+- A merge by size ends at half of the limit, so an upgraded cluster reaches about 2.6 GiB per shard, and the rest only by growth. Pre-split shards never merge by themselves.
+- A merge logs its rows. Both shards usually share a cell, so each replica could adopt its own copy of the source's tables, once all have applied the freeze. That would cost nothing.
+- A start that suspects a table reads its whole shard before it serves, which now takes five times as long.
+- The scheduler subtracts the whole input of running compactions from the free space. On a nearly full disk, one large erasure therefore delays the other rewrites.
+
+## A restore that builds each table once
+
+It is not built. A restore now makes shards of 8 GiB of rows instead of 384 MiB, and sends each ascending keys, so that a merge keeps its full tables. That was not measured.
+Every row still passes through five logs and write buffers. The design without that:
+
+1. The leader's node sorts a span's rows into tables, with a `SnapshotWriter`. The shard is closed, and has no other writes.
+2. It logs one entry with the tables' digest, and installs them as its checkpoint at that entry. A follower cannot apply that entry, and asks for a snapshot.
+3. The span is finished once a quorum has that *checkpoint*, not the entry.
+
+The difficulty is between 2 and 3: the entry is committed while one disk has its rows. If that fails, no voter can apply its log, and an election would choose one without the rows.
+So the entry must be revocable by a later one, or each replica must hold the tables before it is logged, as a transfer that the entry then names. The second is simpler: the receiver
+already keeps uninstalled tables with their watermark. It needs those tables to survive a restart, a rule for a learner that joins in between, and a model of both.
