@@ -34,6 +34,31 @@ A file can hold versions below the GC threshold. `TestNoSentTableOutlastsTheRepo
 **A wrong guess:** that the simulation's search of all files for erased values would find a wrong watermark. With the GC threshold in its place, 150 seeds passed, because another replica is nearly always as far behind.
 `checkInstalledTables` now searches each installed table against the watermark of its own tree.
 
+## Results
+
+One move of a shard of 2.3 to 2.7 GB between two of six nodes, each on four cores of a quiet 32-core virtual machine with one disk, by [`measure.py`](../experiments/large-shards/README.md).
+The time is that of the whole command, with the rise of the rate. The CPU time is that of all nodes, without load. The first two rows alternated three times, and so did the last two.
+
+| Variant, each adding to the last | MB/s at 10,000 rows/s | MB/s without load | CPU s per GB | Write; read p99 in ms, during the first 6 or 7 s |
+|---|---|---|---|---|
+| Merged rows, from the leader | 167, 135, 103* | 205, 132, 117* | 9.8, 13.6, 15.4* | 15; 7 to 8, and 43; 34* |
+| Tables, from a follower | 179, 150, 87* | 151, 162, 140* | 5.1, 5.7, 8.5* | 14; 5 to 7, and 20; 13* |
+| The pacer tolerates one slow sample | 250, 278, 252 | 227, 190, 310 | 4.9, 6.1, 5.0 | 13 to 14; 5 to 7 |
+| Chunks grow to 1 MiB with the rate | 273, 259, 270 | 175, 262, 262 | 5.6, 4.7, 3.8 | 14; 5 to 7 |
+
+*The host was contended in that round. Without a move, the other rounds had 13 to 17; 5 to 9 ms. The larger chunks saved 10% of a whole run's CPU time, which is outside the other variant's range.
+
+**Both targets are missed:** 400 MB/s and 3 CPU s per GB. The p99 does not move.
+
+- **The pacer is the limit, and I had assumed that the copy was.** Tables alone were no faster than merged rows. A chunk of 256 KiB takes about 0.2 ms to read and 0.25 ms to write, which permits 1 GB/s.
+  A trace showed the rate halved by one late timer, twice because two steps read the same sample, and then 3 s of linear recovery. What holds it below `--snapshot-rate` now was not traced.
+  A repair runs up to eight transfers from several senders, each with its own pacer; that was not measured.
+- **The CPU time has no single cause.** In a profile with chunks of 256 KiB, about 20% were thread switches, 14% the two file operations, 10% the sockets, 8% copies,
+  12% allocation and garbage collection, and 9% seven CRC passes. Each chunk is allocated four times. Going lower needs a connection of its own, which workers read and write with reused buffers.
+- On separate machines a move reached 170 MB/s, which was about their link's limit. That run had the first pacer; the new one has not run on a saturated link.
+
+A rolling upgrade from 0.13.0 on real processes moved a shard while the releases were mixed, before the finalization and after it. Tables were sent only after it, and `verify` passed each time.
+
 ## Interactions
 
 | With | Test, or why there is none |

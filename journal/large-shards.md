@@ -37,7 +37,7 @@ Without an operation, the p99 of writes and reads was 19 and 15 ms, or 25 and 21
 | The leader is killed with those in its write buffer of 170 MB, at 100,000 rows/s | The longest write took 195 ms | | No call failed. The limit is 10 s. |
 | Erasure of ten tenants, and of the rows that those deletes hid in every channel | 142 s, within a deadline of 3 min | 64; 60 in its first minute | Each replica wrote twice its size, at about 60 MB/s. The default deadline needs no such rate. |
 
-No run had a wrong answer or a failed call.
+No run had a wrong answer or a failed call. In a separate upgrade from 0.13.0, four idle shards of about 60 MiB became one within a minute of the finalization. After a few seconds of load they did not merge within three minutes, presumably because a peak rate takes that long to decay.
 
 ## What remains
 

@@ -21,3 +21,8 @@ Followers as senders were not built: the four leaders already supply all eight t
 
 **The rate still misses its target.** The run took 4.7 s, including the rise of the rate. The receiver used 1.8 cores, because it decodes and indexes every row.
 Eight transfers without pacing were not run, nor was a slow link.
+
+## One slow sample
+
+With [table files](file-snapshots.md#results), this pacer became the limit. A raised latency now takes a quarter of the rate, and only each one that follows it a half. The rate rises by a sixteenth, or at least 8 MiB/s.
+With one slow sample a second, `TestRateFollowsTheLatency` had 93 MiB/s, and now has over 420.

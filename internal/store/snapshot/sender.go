@@ -30,6 +30,8 @@ const (
 	// snapshotChunkBytes bounds the metadata and data of a chunk, whatever the size of a row. The windows of all
 	// transfers then take 4 s at the lowest rate limit, well within ChunkTimeout.
 	snapshotChunkBytes = 256 << 10
+	// Each chunk wakes several threads on both nodes, so those of tables grow to the bytes of chunkInterval at the current rate.
+	maxTableChunkBytes, chunkInterval = 1 << 20, 3 * time.Millisecond
 	// snapshotWindow is the number of unanswered chunks, with which reading, sending and writing overlap.
 	snapshotWindow = 4
 	// A transfer has that window only while its chunks are answered within maxPipelinedRoundTrip. Otherwise they
@@ -212,24 +214,24 @@ func estimateSnapshotBytes(source *replica.Replica) int64 {
 
 // fillChunk runs in a task. The first chunk has no rows, so the receiver lowers its erasure watermark
 // while this node still holds them, however long the network delays a chunk.
-func (transfer *outgoingSnapshot) fillChunk(chunk *storepb.SnapshotChunk) (err error) {
+func (transfer *outgoingSnapshot) fillChunk(chunk *storepb.SnapshotChunk, maxBytes int) (err error) {
 	if chunk.Sequence == 0 {
 		transfer.unsentMetadata = transfer.reader.JoinMetadata()
 		summary, watermark, err := shard.SummarizeMetadata(transfer.reader.GetMetadata())
 		chunk.Summary, chunk.UnresolvedWatermark = summary, uint64(watermark)
 		return err
 	}
-	length := min(len(transfer.unsentMetadata), snapshotChunkBytes)
+	length := min(len(transfer.unsentMetadata), maxBytes)
 	chunk.Metadata, transfer.unsentMetadata = transfer.unsentMetadata[:length], transfer.unsentMetadata[length:]
 	if len(transfer.unsentMetadata) > 0 {
 		return nil
 	}
 	if len(transfer.unsentData) == 0 {
-		if err := transfer.readData(); err != nil {
+		if err := transfer.readData(maxBytes); err != nil {
 			return err
 		}
 	}
-	length = min(len(transfer.unsentData), snapshotChunkBytes-length)
+	length = min(len(transfer.unsentData), maxBytes-length)
 	chunk.Data, transfer.unsentData = transfer.unsentData[:length], transfer.unsentData[length:]
 	chunk.IsDataPartial, chunk.IsDataRaw = len(transfer.unsentData) > 0, transfer.isDataRaw
 	chunk.IsLast = transfer.isReaderDone && !chunk.IsDataPartial
@@ -237,8 +239,8 @@ func (transfer *outgoingSnapshot) fillChunk(chunk *storepb.SnapshotChunk) (err e
 }
 
 // readData sets unsentData to the reader's next chunk.
-func (transfer *outgoingSnapshot) readData() (err error) {
-	if transfer.unsentData, transfer.isReaderDone, err = transfer.reader.ReadChunk(snapshotChunkBytes); err != nil {
+func (transfer *outgoingSnapshot) readData(maxBytes int) (err error) {
+	if transfer.unsentData, transfer.isReaderDone, err = transfer.reader.ReadChunk(maxBytes); err != nil {
 		return err
 	}
 	if transfer.isDataRaw = transfer.rawChunkCount > 0; transfer.isDataRaw {
@@ -270,7 +272,11 @@ func (sender *Sender) readSnapshotChunk(transfer *outgoingSnapshot) {
 	}
 	transfer.isReading, transfer.chunk = true, nil
 	transfer.unansweredCount++
-	env.RunTask(sender.Executor, sender.Loop, env.TaskFlush, func() error { return transfer.fillChunk(chunk) }, func(err error) {
+	maxBytes := snapshotChunkBytes
+	if transfer.sendsTables && transfer.isPipelined {
+		maxBytes = min(max(int(sender.pacer.bytesPerSecond/int64(time.Second/chunkInterval))/sender.runningCount, maxBytes), maxTableChunkBytes)
+	}
+	env.RunTask(sender.Executor, sender.Loop, env.TaskFlush, func() error { return transfer.fillChunk(chunk, maxBytes) }, func(err error) {
 		transfer.isReading = false
 		switch {
 		case transfer.isFinished:
