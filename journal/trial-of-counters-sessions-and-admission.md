@@ -51,6 +51,13 @@ Reading the formula suggested it, and a proxy that delays each connection confir
 
 If the round trip instead rises from 2 to 52 ms during that load, the base delay lags: 71,000 writes/s against 95,000, and no scan failed.
 
+## Changed tests
+
+The simulation had credited a named write's result to its first client's session, even if another client's run got it. Crediting each run is right, but that change also dropped the failed preconditions of named writes.
+One that finds a row now counts again: 65 times in 600 seeds, which pass. One that finds its key absent still does not.
+
+The tests of streams no longer refuse requests by delay. Without that refusal in the product, `TestOverloadSlowsOnlyTheTenantThatCausesIt` fails, so it remains tested.
+
 ## Limits
 
 - A session read was 5.5 s stale just after a node had resumed from a pause of that length, and up to 12 s in the slow build with `-race`. Only the session's own results bound that.

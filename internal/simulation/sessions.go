@@ -120,6 +120,10 @@ func (client *client) recordRunInSession(write *pb.WriteRequest, done func(*pb.R
 				client.recordSessionResult(pb.NewSpan(mutation.GetKeySpan(commit)), commit)
 			}
 		}
+		if failure := response.Error; failure.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED && failure.Timestamp != 0 &&
+			write.Precondition != nil && client.session.id == sessionID {
+			client.recordSessionResult(pb.NewSpan(keyspan.FromKey(write.Precondition.Key)), failure.Timestamp)
+		}
 		done(response)
 	}
 }
