@@ -26,6 +26,18 @@ The [staggered checkpoints](time-windows.md#large-nodes) made it frequent, becau
 
 In traces of 10 s on two nodes, the loop waited over 3 ms behind workers, outside a collection, 15 and 17 times before, and once on each node after. The second run had a far busier machine.
 
+`fleet-rate` with 10 nodes and 75 shards each, on 32 cores that ran nothing else: 8 s of preload, 4 of warm-up, 11 measured. The three alternated, and no call failed.
+"Without" is the same commit, with the loop waking all workers. Both had primaries, whose loops were 53 to 61% busy, and neither compacted; 0.13.0 compacted 53 MiB in each run.
+
+| Three rounds | Write p99, ms | Read p99, ms | Rows/s per core |
+|---|---|---|---|
+| With the waker | 20.7, 20.9, 20.1 | **12.1, 12.2, 11.1** | 10,584, 10,923, 11,464 |
+| Without | 22.8, 22.5, 20.7 | 13.6, 14.5, 12.9 | 10,544, 10,920, 11,534 |
+| 0.13.0 | 22.7, 20.0, 19.7 | 12.7, 10.9, 10.8 | 9,515, 10,198, 10,775 |
+
+The waker takes 1.5 to 2.2 ms from the read p99 in every round, at no cost. The p99s are now within 1.3 ms above those of 0.13.0, and **the target of 10 ms for reads is still missed** with 75 shards.
+This smaller point shows less of the regression than the original one, so it does not prove that all of that is gone. A run with 20 nodes was void: its host delayed the virtual CPUs by 600 s per round, and every release had p99s above 500 ms.
+
 ## Where a flush's time goes
 
 Five nodes of 256 MiB, in % of all CPU time. A node with 8 GiB flushes a twentieth as often.

@@ -75,7 +75,7 @@ The last rule, at a third, bounds the writes with random keys, where the next fl
 - **Checkpoints.** Nearly every replica pins the log's oldest segment. Each now checkpoints after its own 70 to 95% of the log's limit. With 80 shards, at most 10 do so in 10 s, against 78. That makes about a fifth more of those checkpoints.
 - **Index chunks** have 8 KiB instead of 32. With a ninth of the usual cache, an older page reads 32 KB instead of 56, in the same 2.5 requests.
 - **The search for shadowed samples** skips the tables at or below the watermark, and reads each filter once. After a start at 1.9 TB it reads 5 to 15 GB instead of 45, in this model, whose small files overstate it.
-  At 220 GB and full size it rose from 0.5 to 1.2 GB, because more of a shard is young. Removing it needs the results in the manifest.
+  At 220 GB and full size it rose from 0.5 to 1.2 GB, because more of a shard is young. The manifest [now has its results](cloned-nodes.md#what-they-showed).
 
 ## Interactions
 
