@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // restartWithTrimmedPlans waits until every running node has trimmed its last plan, and makes it use that.
@@ -58,5 +60,29 @@ func TestBoundThatWasPurgedBeforeARecoveryLeavesItsPlan(t *testing.T) {
 	scenario.finishRecoveryThrough(scenario.machines[0])
 	require.True(t, scenario.waitUntil(func() bool { return scenario.isErased(receipt) }, scenario.erasureDeadline))
 	require.Zero(t, scenario.countKey(key))
+	require.NoError(t, scenario.failure)
+}
+
+// The old disk trims its plan only after its regression has ended, which is what confirms the erasure again.
+func TestOldDiskWithAWholePlanKeepsNoBoundAfterItsErasure(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 0, configureAutomaticMerges)
+	scenario.putEveryKey()
+	key := scenario.splitAtNewRow()
+	scenario.runFor(2 * time.Second)
+	scenario.recoverAmong(scenario.machines)
+	scenario.runFor(5 * time.Second)
+	restored := scenario.machines[1]
+	oldDisk := restored.copyDisk()
+	scenario.finishRecoveryThrough(scenario.machines[0])
+	receipt := scenario.purgeKeys(3, 4)
+	require.True(t, scenario.waitUntil(func() bool { return scenario.isErased(receipt) }, 2*scenario.erasureDeadline))
+
+	restored.kill(time.Millisecond)
+	restored.disk, restored.isRolledBack, scenario.damaged[restored.id] = oldDisk, true, true
+	require.True(t, scenario.waitUntil(func() bool { return !scenario.isErased(receipt) }, 10*time.Second))
+	require.True(t, scenario.waitUntil(func() bool { return scenario.isErased(receipt) }, 2*scenario.erasureDeadline))
+	assert.Zero(knownbug.ExpectFailure(t, "old-disk-keeps-whole-plan"), scenario.countKey(key))
+	require.True(t, scenario.waitUntil(func() bool { return scenario.countKey(key) == 0 }, scenario.erasureDeadline))
 	require.NoError(t, scenario.failure)
 }

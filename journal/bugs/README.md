@@ -444,6 +444,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [Three restored disks went unnoticed](old-backup-undetected.md) | outside the fault model |
 | [With an old client, a named purge with an unknown outcome loses its cutoff](old-client-loses-cutoff.md) | fixed |
 | [A cluster of release 0.9.0 ignored `--apply-undone`](old-cluster-ignores-apply-undone.md) | fixed |
+| [An old disk keeps a purged bound in its recovery's plan after `erased`](old-disk-keeps-whole-plan.md) | open |
 | [A recovery returned expired receipts and their names, if a hold had kept an old gap](old-gap-returns-expired-receipt.md) | fixed |
 | [The old limits of purges applied after a crash](old-limits-after-crash.md) | fixed |
 | [The name of a purge of release 0.1.0 keeps a hash of erased values](old-name-keeps-value-hash.md) | fixed |
