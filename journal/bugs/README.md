@@ -556,6 +556,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [After a restart, the rows of a released hold stayed readable past their deadline](release-after-restart.md) | fixed |
 | [The bounds of a released hold stay in the files for as long as receipts](released-hold-keeps-key.md) | fixed |
 | [Purges with a seal starve a removal, which then blocks every creation in its span](removal-starved-by-sealing-purges.md) | fixed |
+| [A replica that installs a snapshot during another shard's corruption keeps its node's damaged files](reopened-replica-keeps-damaged-files.md) | fixed |
 | [Two full or stopped nodes leave a shard unrepaired beside a free node](repair-blocked-by-copysets.md) | fixed |
 | [One cut link between the directory's leader and a shard's leader blocks that shard's repair](repair-order-unrelayed.md) | fixed |
 | [Every change of the directory's leader restarts the repair delay](repair-timer-reset.md) | fixed |

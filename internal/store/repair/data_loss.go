@@ -138,6 +138,18 @@ func (manager *Manager) RecordCompleteShard(descriptor *pb.ShardDescriptor) {
 	manager.SaveLossRecord()
 }
 
+// recordReopenedShards completes the shards that were installing a snapshot at another shard's loss. They stay Current, so no admission follows.
+func (manager *Manager) recordReopenedShards() {
+	if !manager.Loss.hasLoss {
+		return
+	}
+	for local := range manager.Replicas.ListShards() {
+		if span, isListed := manager.Loss.completeShards[local.ID]; isListed && span.IsEmpty() && local.Replica != nil && local.Replica.GetStatus().IsDurablyVerified {
+			manager.RecordCompleteShard(local.Replica.GetState().Descriptor)
+		}
+	}
+}
+
 // takeContents returns the message to save.
 func (record *LossRecord) takeContents() *storepb.DataLoss {
 	record.isChanged = false

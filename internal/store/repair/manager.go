@@ -91,6 +91,7 @@ type Manager struct {
 // RemoveReplacedFiles removes the kept logs and files that can hold no last copy any more. Call it periodically.
 func (manager *Manager) RemoveReplacedFiles() {
 	manager.removeOrphanLogs()
+	manager.recordReopenedShards()
 	if manager.HasKeptFiles() && (manager.hasEveryReplica() || manager.Disk.IsFull() && manager.isEveryReplicaAdmitted()) {
 		manager.removeKeptFiles()
 	}
