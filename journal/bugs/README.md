@@ -323,6 +323,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [Range tombstones take a node far beyond its memory](known-tombstone-memory.md) | partly fixed |
 | [One dead node and two reboots stop a shard, although four nodes run](known-two-reboots.md) | unfixable |
 | [A receipt says `erased` while a stopped leader's log holds the value, in a write that no follower got](known-unreplicated-write.md) | fixed |
+| [After a recovery, purged bounds that limit all keys block every erasure](lagging-keys-block-plan-trimming.md) | fixed |
 | [A node that is far behind the erasure schedule keeps a purged bound in its manifest](lagging-node-keeps-bound.md) | fixed |
 | [A base of 100,000 shards made the directory unavailable](large-backup-blocks-directory.md) | fixed |
 | [The rerun of a named batch with many puts never got its result](large-named-rerun-timeout.md) | fixed |

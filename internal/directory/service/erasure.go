@@ -183,7 +183,9 @@ func (service *Service) advanceErasure() {
 	}
 	widened := service.widenToShards(result)
 	service.erasureRound, service.roundWatermarks = service.erasureRound+1, widened
-	if result.Base == 0 || len(members.regressedIDs) == 0 && !service.catalog.GetCluster().GetWatermarkMap().IsBelow(widened) {
+	// The base counts even if every key lags, because the trimming of a recovery's plan waits for it.
+	if stored := service.catalog.GetCluster().GetWatermarkMap(); result.Base == 0 ||
+		len(members.regressedIDs) == 0 && !stored.IsBelow(widened) && stored.Base >= widened.Base {
 		return
 	}
 	service.writeErasure(func(transaction *transaction) {
