@@ -183,9 +183,10 @@ func (service *Service) advanceErasure() {
 	}
 	widened := service.widenToShards(result)
 	service.erasureRound, service.roundWatermarks = service.erasureRound+1, widened
-	// The base counts even if every key lags, because the trimming of a recovery's plan waits for it.
-	if stored := service.catalog.GetCluster().GetWatermarkMap(); result.Base == 0 ||
-		len(members.regressedIDs) == 0 && !stored.IsBelow(widened) && stored.Base >= widened.Base {
+	// The trimming of a recovery's plan waits for the base, which is no key's watermark if all keys lag.
+	stored, recoveryTimestamp := service.catalog.GetCluster().GetWatermarkMap(), hlc.Timestamp(service.options.Recoveries.GetLastPlan().GetStartTimestamp())
+	passesRecovery := recoveryTimestamp != 0 && stored.Base <= recoveryTimestamp && recoveryTimestamp < widened.Base
+	if result.Base == 0 || len(members.regressedIDs) == 0 && !stored.IsBelow(widened) && !passesRecovery {
 		return
 	}
 	service.writeErasure(func(transaction *transaction) {
