@@ -36,6 +36,34 @@ The Go client uses the same queue for its backlog, its purges and its large call
 A request takes one comparison, two additions and one atomic addition: 15 ns, without an allocation. Every 64th reads the clock. In `perf` at 15,000 rows/s, the mechanism's functions had **0.15%** of the servers' samples.
 A queued request costs 220 ns more, if each is of another tenant. That made the earlier groups of 16 unnecessary.
 
+## Results
+
+The study's cases ran side by side on a quiet 32-core EPYC virtual machine, each with five nodes on one to four cores. "Before" is one run of `d285d656`, half an hour earlier on another such machine.
+"After" is three runs of `d1f970cf`, which also has that day's other changes. Rows with * are of a version before the last change of the base delay. The capacity is the rate with 2,048 calls in flight.
+
+| Case | Figure | Before | After | Limit |
+|---|---|---|---|---|
+| Twice the capacity | A light client's p99, ms | 4,717 | 214; 198; 214 | 500 |
+| | Its failed purges, of about 120 | 46 | 0; 0; 0 | 0 |
+| | Goodput, % of the capacity | 112 | 117; **76**; 91 | |
+| | The overloader's own write p99, ms | 1,761 | **2,982; 4,293; 4,080** | |
+| Five times | A light client's p99, ms | 5,858 | 575; 548; 1,126 | |
+| | Its failed purges | 114 | 0; 0; **3** | 0 |
+| | Goodput, % | 91 | 109; **89; 57** | 90 |
+| | Seconds until the p99 is within ten times the normal one | 6 | 1; 2; **3** | 2 |
+| 32 callers write 4 MB values | Others' write p99, in multiples of the normal one | 75 | 6.7; 3.6; 4.6 | 15 |
+| | Large writes per second | 15 | 26; 45; 45 | |
+| 1,000 counts | The next tenant's page p99, in multiples | 355 | 1.3; 3.9; 4.5 | 20 |
+| One slow key through gRPC * | Others' failed calls | 51% | 0; 0; 0 | 0.1% |
+| 60,000 purges on a shared client * | Its p99 over another client's | 141 | 1.0; 1.1; 1.1 | 3 |
+| A hot page on a shared client | The same | 21, and 120 calls fail | **6.2; 7.5; 6.5**, and none fails | 3 |
+
+The capacity itself varied by 1.7 times between those runs, and the absolute goodput at five times was 28,000, 34,000 and 23,000 rows/s against 23,000.
+In one of them, a client with 2,000 rows/s, which is near an equal share, lost 2,803 calls.
+
+On three busy cores, three alternating rounds compared that version with the parent of the first. At twice the capacity, the light client's p99 was 193 to 255 ms against 3.9 to 6.7 s, and none of its purges failed against 80 to 96.
+At five times it was 1.1 to 2.3 s against 2.4 to 5.2 s, and 12, 0 and 5 failed against 37 to 89. The light client there shares a saturated core with the overloader.
+
 ## Separate machines
 
 The questions were whether the fivefold burst meets a closed window, when round trips and stolen time make its latency as long as the target, and what happens beyond the capacity.
@@ -54,7 +82,7 @@ The machines were 49% and 64% busy, and their threads still waited for cores hal
 
 - **Waiting for a core is no sign of saturation,** as above. The signal is now the idle time of the process's cores.
 - **Saturation is no proof that the delay is the node's own.** A model tester added round trips of 50 ms and a busy neighbor on each core. Every window fell to its minimum: 9,900 writes/s against 92,000 in 0.13.0, and 28% of
-  500 short scans per second failed, because scans without a limit ran two at a time. With the base delay, that case has 83,000 writes/s and no failure.
+  500 short scans per second failed, because scans without a limit ran two at a time. With the base delay, that case has 83,000 writes/s and no failure. Links that turn slow during the load leave 71,000 against 95,000.
 - **The base delay cannot be measured under load.** Round trips and syncs both include the loop's cycles, and even their recent minima ran away: the base reached 1.2 s, and a light client's p99 2.4 to 6 s at five times the capacity.
   Samples of 50 ms with an idle loop still raised it, because a loop that waits for its core looks idle. It now rises only after a whole second below a third.
 - **The client's sweep took 70% of its core** once the backlog was a tree, because each call is several cache misses, 50 times a second. Goodput fell to a third. A long backlog is now visited at most each second, unless a route changes.
@@ -92,6 +120,7 @@ A quarter of the simulation's seeds have windows of two, and give every fifth re
 - **An overload of the network or the followers alone** closes no window, so nothing is fair there. Heartbeats carry the peers' utilization, which could be a second signal.
 - **A hot page on a shared client:** up to 16,384 calls are in the sockets while the node is not saturated, and no queue can reorder those. That is a guess from the arithmetic. It needs a window by delay in the client, or coalescing of equal reads.
 - **Writes of 20 KB from 2,000 callers** had 1,215 and 2,252 calls/s against 1,832 and 1,720, and 0.45 to 0.62 times as many if all values were equal. Smaller batches compress less.
-- **The client still needs 2.5 s of growth** before it sheds, so the overloader's own calls wait for seconds at first.
+- **The overloader's own p99 is 3 to 5 s, which is worse than before.** In one run the clients' p99 fell only after 8 s of overload, and retries after a transfer are never shed. Which matters more was not traced.
+- **At five times the capacity** goodput, recovery and purges each missed their limit in at least one run. The delay before the first credits, in which each client sends a whole window, is the first suspect.
 - **Fixed pools remain shared:** a shard's 1,024 unfinished cross-shard writes, the proposal budget, and the client's `MaxPendingCalls`. Tenants' stored objects, such as seals and policies, were not examined.
 - Leaders still move while all nodes are saturated.
