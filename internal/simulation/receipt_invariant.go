@@ -108,12 +108,17 @@ func (history *history) listErasedValues(purges []*checker.Write, progress *rece
 
 // checkSnapshotWatermarks checks that a node accounts for the rows of a snapshot from when it accepts the transfer.
 func (cluster *cluster) checkSnapshotWatermarks(receiver *store.Store) {
-	for _, incoming := range receiver.Snapshots.ListTransfers() {
+	transfers := receiver.Snapshots.ListTransfers()
+	if len(transfers) == 0 {
+		return
+	}
+	marks := receiver.Watermarks.GetWatermarks()
+	for _, incoming := range transfers {
 		state, limit := incoming.State, incoming.State.GCThreshold
 		if cluster.counts["checked: watermarks of snapshots"]++; incoming.OfferedBytes > 0 {
 			limit = incoming.ErasedThrough
 		}
-		if actual := receiver.Watermarks.GetWatermarks().GetLowestIn(state.Descriptor.GetKeySpan()); actual > limit {
+		if actual := marks.GetLowestIn(state.Descriptor.GetKeySpan()); actual > limit {
 			cluster.reportFailure("erasure: a node has watermark %d, but has accepted a snapshot of shard %d with garbage above %d",
 				actual, state.Descriptor.Id, limit)
 		}
