@@ -43,6 +43,7 @@ Two sets of changed tests had gaps, which mutations showed. Those of the reposit
 
 Shards of 12 to 45 MiB merged within 80 s of the finalization, also across kills, but only if the load had stopped before the nodes restarted. Under the trial's load, at most one of ten merged by size in four minutes.
 The peak request rate excluded them, which halves in five minutes. Whether an upgraded cluster under the main job's load reaches [large shards](large-shards.md) was not tested.
+By reading, it stops short of them: a merge by size needs a result under 3.5 GiB, with under a tenth of a node's mean requests. That leaves about 15 shards per node at 200 GB, where a new cluster has 8.
 
 ## Not tested
 
