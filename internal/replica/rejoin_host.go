@@ -23,7 +23,7 @@ type rejoinDriver struct {
 	nextProbeTime time.Duration
 	// nextRecoveryTime leaves a recovery election time to finish before this replica starts another. It still applies once
 	// the replica is Current, because its peers may nominate it from probe replies that precede the victory.
-	// Each tick sets it to the current timeout from recoveryStartTime: the first slow sync may be the election's own, and the stalls of a start pass.
+	// Each tick extends it to the current timeout from recoveryStartTime: the first slow sync may be the election's own.
 	recoveryStartTime, nextRecoveryTime time.Duration
 	// unlistedLeader is a leader that joined the shard after this replica's descriptor, or zero.
 	unlistedLeader identity.ReplicaID
@@ -110,13 +110,10 @@ func (driver *rejoinDriver) tickRejoin(now time.Duration) {
 	}
 	replica.requestTick()
 	if now < driver.nextRecoveryTime {
-		driver.updateRecoveryTime()
+		driver.extendRecovery()
 	}
 	if now >= driver.nextProbeTime {
 		driver.nextProbeTime = now + probeInterval
-		if replica.raft.GetRole() == raft.Candidate {
-			replica.raft.RepeatRequests()
-		}
 		driver.stepRejoin(rejoin.ProbeTimer{})
 	}
 }

@@ -22,14 +22,14 @@ func (driver *rejoinDriver) startRecoveryTimers() {
 }
 
 func (driver *rejoinDriver) postponeRecovery() {
-	driver.recoveryStartTime = driver.replica.host.Loop.GetMonotonicTime()
-	driver.updateRecoveryTime()
+	driver.recoveryStartTime, driver.nextRecoveryTime = driver.replica.host.Loop.GetMonotonicTime(), 0
+	driver.extendRecovery()
 }
 
-func (driver *rejoinDriver) updateRecoveryTime() {
+func (driver *rejoinDriver) extendRecovery() {
 	elector := &driver.replica.election
 	timeout := elector.scaleElectionTimeout(recoveryElectionTimeout, elector.recoveryCount-1)
-	driver.nextRecoveryTime = driver.recoveryStartTime + timeout
+	driver.nextRecoveryTime = max(driver.nextRecoveryTime, driver.recoveryStartTime+timeout)
 }
 
 // canStartRecovery is false while an election has time left, or Raft would refuse to campaign.

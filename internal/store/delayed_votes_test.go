@@ -203,16 +203,13 @@ func TestRecoveryElectionIgnoresVotesOfLaterIncarnations(t *testing.T) {
 	cluster.waitUntil("the end of the leadership", 5*time.Second, func() bool { return cluster.findLeader(testShardID) == nil })
 
 	deliverVoteRequest, areVotersConnected := map[*testNode]func(){}, false
-	var withheldTerm uint64
 	cluster.filterReplicaMessages(func(from, to *testNode, message *replica.Message, payload []byte) (time.Duration, bool) {
 		messageType := message.Raft.Type
 		switch {
 		case from != candidate && to != candidate:
 			return 0, areVotersConnected
 		case messageType == raft.Vote && from == candidate && deliverVoteRequest[to] == nil:
-			deliverVoteRequest[to], withheldTerm = makeDelivery(from, to, payload), message.Raft.Term
-			return 0, false
-		case messageType == raft.Vote && from == candidate && message.Raft.Term == withheldTerm: // It repeats a withheld request.
+			deliverVoteRequest[to] = makeDelivery(from, to, payload)
 			return 0, false
 		}
 		return 0, messageType == raft.Vote && from == candidate || messageType == raft.VoteResponse ||

@@ -12,8 +12,6 @@ import (
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/raftlog"
-	"github.com/wilvane/tidemark/internal/replica"
-	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -212,24 +210,4 @@ func TestOldDiskRejoinsThroughNewTerm(t *testing.T) {
 	cluster.startNode(restored)
 	cluster.requireValueOnReplica(restored, "first", commitTimestamp, "newer")
 	require.NotZero(t, leader.store.GetStats().Replicas.TermRequests)
-}
-
-// A failed dial discards the messages that wait for it, and each voter's vote is needed.
-func TestRecoveryElectionRepeatsALostVoteRequest(t *testing.T) {
-	cluster := startTestCluster(t, 5)
-	var lossTime time.Duration
-	cluster.filterReplicaMessages(func(_, _ *testNode, message *replica.Message, _ []byte) (time.Duration, bool) {
-		isLost := message.Raft.Type == raft.Vote && lossTime == 0
-		if isLost {
-			lossTime = cluster.world.GetMonotonicTime()
-		}
-		return 0, !isLost
-	})
-	for _, node := range cluster.nodes {
-		node.cutPower()
-		cluster.startNode(node)
-	}
-	cluster.waitForLeader()
-	require.NotZero(t, lossTime)
-	require.Less(t, cluster.world.GetMonotonicTime()-lossTime, 400*time.Millisecond)
 }
