@@ -19,16 +19,20 @@ measure fleet-rate --nodes 21 --machines ... --generator own --faults pauses,sta
 
 Cells are the worst second's write p99 of the median generator, and the longest write, in ms. **Each column is one run.** No checker found a violation.
 
-| Fault | Target | 0.13.0 | `fced8be0` |
-|---|---|---|---|
-| None, at the start | | 98; 375 | 42; 199 |
-| The third and fourth pause of two nodes | | 5,374; 6,816 | 440; 606 |
-| Five nodes stall, and then another fails | Detection in 0.4 s | 2,408; 3,490 | 686; **1,565** |
-| A zone is lost | 600; 1,000 | 2,163; 3,047 | **1,163; 1,688** |
-| It returns | As during the outage | 222; 557 | **940; 2,376** |
-| All restart: service after the start; the longest write | 3 s | 2 to 3 s; 7,864 | 2 to 3 s; **10,289** |
-| All reboot | 6 s | 2 to 3 s; 8,028 | 1 to 2 s; 8,094 |
-| Failed calls before the restart | None | 9 | 0 |
+| Fault | Target | 0.13.0 | `fced8be0`, on the same machines | `20e7df1a`, on others |
+|---|---|---|---|---|
+| None, at the start | | 98; 375 | 42; 199 | 48; 224 |
+| The third and fourth pause of two nodes | | 5,374; 6,816 | 440; 606 | 337; 561 |
+| Five nodes stall, and then another fails | Detection in 0.4 s | 2,408; 3,490 | 686; **1,565** | 51; 128, so that node probably led nothing |
+| A zone is lost | 600; 1,000 | 2,163; 3,047 | **1,163; 1,688** | 532; 963 |
+| It returns | As during the outage, about 100 | 222; 557 | **940; 2,376** | **526; 2,073** |
+| All restart: service after the start; the longest write | 3 s | 2 to 3 s; 7,864 | 2 to 3 s; **10,289** | 2 to 3 s; 8,389 |
+| All reboot | 6 s | 2 to 3 s; 8,028 | 1 to 2 s; 8,094 | 1 to 2 s; 6,783 |
+| Failed calls before the restart | None | 9 | 0 | 3, while five nodes were paused |
+
+The last build forgets a simultaneous stall, and has later rules of admission. A second run of 0.13.0 was lost with a machine that did not start.
+
+**A zone's return is worse than in 0.13.0,** in both runs. In the first, one surviving node held requests in its admission queue for 250 ms, for 2 s. The second was not traced.
 
 ## Which pauses raise the timeout
 
@@ -51,18 +55,18 @@ Delays under 350 ms decay over 10 s as before.
 |---|---|
 | A client forwards nothing through a node for 1 s after it has refused a call whose replicas are all down | In virtual time, 300 calls cause about 390 attempts in 10 s instead of 9,560. It gained no time on 21 machines, where all nodes start within a second. |
 | A replica campaigns only while a quorum of its voters is live | A cut-off zone of 320 nodes had made 5.3 million campaigns in 16 s. |
-| A recovery election repeats its vote requests, and its timeout shrinks again with the stalls | A lost request costs under 0.4 s instead of 1 s, and instead of up to 25 s on starved machines. That it caused the [slow reboot of 960 nodes](fleet-of-0.14.0.md) is a guess. |
 | [A primary with a cut link resigns](bugs/cut-link-keeps-primary.md) | Only its test |
 | [Cheaper route lookups, and hedges for a cutoff without a route](bugs/cutoff-timeouts-after-a-preload.md) | There |
 
-## Designs that were not built
+## Designs that are not in the product
 
 | Design | Why |
 |---|---|
 | A longer timeout for a leader that the quorum needs | No election can succeed without it, and none starts now. |
 | A new leader in a route releases the coordinator's delayed retries | The slow requests of the zone's loss waited for a late detection, and none for a backoff. |
-| A returning node's share rises by 0.1 per second; catch-up serves the shards with three voters first | The return cost 0.13.0 only 0.2 s here. The runs on 120 machines had nine times the shards. |
+| A returning node's share rises by 0.1 per second; catch-up serves the shards with three voters first | The return cost 0.13.0 only 0.2 s here, so its new cost has another cause. |
 | Checkpoints after 300,000 entries | Larger shards make fewer entries. A start took 0.5 to 1.2 s. |
+| [Repeated vote requests after a reboot](../experiments/repeated-recovery-votes/README.md) | Built, and withdrawn |
 | A failover in three round trips | Detection takes 350 ms, and the saved round trips about 30. |
 
 ## Interactions
@@ -76,7 +80,7 @@ None of these changes decides an answer, so there is no new model. The seeds run
 | Purges and cutoffs | Any node may poll the voters. A cutoff's forced election does not check liveness. `TestCutoffWithoutARouteDoesNotWaitForPausedNodes` |
 | Loads, large entries | `TestLargeEntryThatStallsEveryLeaderCommits` |
 | Erasure, holds, seals, undo, feeds, backups, restores, roles | Only through changes of the leader |
-| Recovery, old disks | A recovery election starts from probes, and not from a campaign timer. A repeated request is a duplicate, which names the same incarnations. `TestStarvedNodesElectALeaderAfterPowerLoss`, `TestRecoveryElectionRepeatsALostVoteRequest`, `TestRecoveryElectionIgnoresVotesOfLaterIncarnations` |
+| Recovery, old disks | A recovery election starts from probes, and not from a campaign timer. `TestStarvedNodesElectALeaderAfterPowerLoss` |
 | Full disks | `TestPrimaryWithAFullDiskLosesItsRole` shares the flag of the cut link. |
 | Mixed releases | No message has changed. A node of 0.13.0 reports its pauses for longer, and keeps its own long timeout. |
 
