@@ -24,12 +24,12 @@ The second, at `20e7df1a`, had 40 on other machines. **Each figure is one measur
 | It returns | As in the outage, 0.1 to 0.4 s | | **0.56**; 2.1 s | **0.43**; 3.1 s |
 | Campaigns until then | | | 5.3 million | 0.2 million |
 | All restart: from the start until the offered rate is served | 6 s | | 5 to 6 s | 5 s |
-| All reboot | 12 s | | 10 s, but **58 s** for the last shard | 8 s, but **over 2 minutes** |
+| All reboot | 12 s | | 10 s, but **58 s** for the last shard | 8 s, but **unfinished after 2 minutes** |
 | The console's state; `shard list`; a scrape | | | 2.1 s; 5.0 s; 41 ms | 2.0 s; 3.1 s; 32 ms |
 | A sealed purge of 100 tenants, on about 100 shards | | | 0.4 s | 3.3 s, just after a restart |
 | Its erasure | 180 s; 80 s | | The backup interrupted it | **Not erased after 85 s:** every node had finished, but the merges of its bounds had not |
-| A feed of 1,000 tenants; of all keys | | | Not run; **never started** | Current within 0.2 s; **not current after 12 s,** with `--from` |
-| `backup create` | | | [**The directory failed**](bugs/large-backup-blocks-directory.md) | **Unfinished after 62 s,** with a base of only the first 1.4% of the tenants. The directory served. |
+| A feed of 1,000 tenants; of all keys | | | Not run; **never started** | Current within about 1 s; **not current after 12 s,** with `--from` |
+| `backup create` | | | [**The directory failed**](bugs/large-backup-blocks-directory.md) | **Unfinished after 62 s,** with a base of at most 1.4% of the tenants. The directory served. |
 | `recover` | | | [**Out of memory**](bugs/large-recovery-exceeds-memory.md) | 2.2 GB, but **its survey was unfinished after 50 s** |
 
 The erasure, the feeds and the backup overlapped. The time limits were those of the machines' budget, so the unfinished operations may only be slow.
@@ -44,7 +44,7 @@ The remaining transfers even out spread nodes, whose rates decay slowly after a 
 ## The reboot
 
 A recovery election needs all five voters. In the second run one machine was starved: a scrape took over 1 s, and it rebooted 35 s after the others. The sampled nodes of other machines had leaders
-42 s after the start. But 85 s after its own start, 2,444 replicas still had none, and elections kept repeating, 143,670 for 100,000 shards. No node had a hint, so the directory probably had none either.
+42 s after the start. But 83 s after its own start, 2,444 replicas still had none, and elections kept repeating, 143,670 for 100,000 shards. No node had a hint, so the directory probably had none either.
 The candidate's timeout follows the median peer's delay, and not the slowest voter's. 121,856 calls failed in that run, and 56,660 in the first, whose slowest generator had 40,239 of them.
 
 ## What stands in the way

@@ -9,7 +9,7 @@ State: open
 
 **Found by:** [a run of 960 nodes](../fleet-of-0.14.0.md#the-reboot).
 
-**How it showed:** 2,444 replicas had no leader 85 s after the last machine's start.
+**How it showed:** 2,444 replicas had no leader 83 s after the last machine's start.
 
 **Cause:** Not traced. Such an election needs every voter, and its timeout follows the median peer's delay.
 
