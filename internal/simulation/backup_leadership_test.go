@@ -97,11 +97,19 @@ func TestOutageOfTheWholeRepositoryRestrictsNoNode(t *testing.T) {
 }
 
 func TestDrainingLeaderHandsOverAlthoughOnlyItCanWriteToTheRepository(t *testing.T) {
-	source := startScheduledSourceAtVersion(t, uint32(version.SubstituteWriters)-1, time.Minute, 0, 0)
+	t.Run("without substitutes", func(t *testing.T) { checkHandoverOfTheOnlyWriter(t, uint32(version.SubstituteWriters)-1) })
+	t.Run("with substitutes", func(t *testing.T) { checkHandoverOfTheOnlyWriter(t, uint32(version.SubstituteWriters)) })
+}
+
+func checkHandoverOfTheOnlyWriter(t *testing.T, clusterVersion uint32) {
+	source := startScheduledSourceAtVersion(t, clusterVersion, time.Minute, 0, 0)
 	stores := source.restartWithSeparateStores()
-	leader := source.machines[0]
-	for _, affected := range source.machines[1:] {
-		stores[affected].refusesWrite = func(string) bool { return true }
+	source.requireProgress(source.findProblem)
+	leader := source.findLeadingMachine(firstShard)
+	for _, affected := range source.machines {
+		if affected != leader {
+			stores[affected].refusesWrite = func(string) bool { return true }
+		}
 	}
 	source.runFor(10 * time.Second)
 	require.Same(t, leader, source.findLeadingMachine(firstShard))

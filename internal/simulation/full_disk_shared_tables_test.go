@@ -36,11 +36,7 @@ func (scenario *scenario) splitLargeTables(tableCount int) (key []byte) {
 }
 
 func TestPurgeIsErasedBesideSharedTablesThatFitOnlyOneAtATime(t *testing.T) {
-	configure := func(parameters *parameters) {
-		configureSharedTables(parameters)
-		parameters.budgets.MaxTableBytes = 2<<20 + 2*fullDiskRowBytes // In a few seeds, a merge of windows would make one table of the three.
-	}
-	runScenario(t, configure, func(scenario *scenario) {
+	runScenario(t, configureSharedTables, func(scenario *scenario) {
 		key := scenario.splitLargeTables(3)
 		scenario.requireKeyErasure(scenario.purgeKeys(3, 4), key, scenario.runBriefly)
 		scenario.removeFillers(scenario.machines[founderCount-1])
