@@ -208,14 +208,16 @@ func TestRaisedTimeoutsDoNotDelayTheRelay(t *testing.T) {
 			runScenario(t, func(parameters *parameters) { parameters.shardCount = 2 }, func(scenario *scenario) {
 				gateway, other := scenario.machines[0], scenario.machines[1]
 				scenario.putAcrossShards()
-				for _, machine := range scenario.machines {
-					machine.process.Pause()
+				for _, gap := range []time.Duration{time.Second, 2 * time.Second} { // Only a series of pauses raises the timeout for long.
+					for _, machine := range scenario.machines {
+						machine.process.Pause()
+					}
+					scenario.runFor(5 * time.Second)
+					for _, machine := range scenario.machines {
+						machine.process.Resume()
+					}
+					scenario.runFor(gap)
 				}
-				scenario.runFor(5 * time.Second)
-				for _, machine := range scenario.machines {
-					machine.process.Resume()
-				}
-				scenario.runFor(2 * time.Second)
 				scenario.transferLeader(firstShard, gateway)
 				scenario.transferLeader(firstShard+1, other)
 				scenario.putAcrossShards()
