@@ -140,3 +140,19 @@ Both releases ran as simultaneous clusters of `fleet-rate --nodes 9` with 8 shar
 | `--tls` | 10,633; 10,982 | 1.03 | 47,532; 40,784 | 2,720; 1,573 | |
 | `light` | 7,160; 7,521 | 1.05 | 9,963; 9,949 | 210; 169 | |
 | `callers` | 2,585; 2,562 | **0.99** | 2,915; 2,875 | 22.7; 28.2 | |
+
+## 75 shards per node on both sides
+
+An upgraded cluster starts there, and the runs above had a busy host. So `74628bb4` alternated with `a886ffa1` again, with `fleet-rate --shards-per-node 75 --preload 6s --warm-up 11s --duration 10s` and seeds 2301 to 2303.
+
+| In order | Rows/s per core | Write p50 / p99 | Read p50 / p99 | The host's wait, in s |
+|---|---|---|---|---|
+| Old | 8,715 | 12.3 / 27.9 | 5.4 / 17.2 | 7 |
+| New | 9,771 | 12.3 / 28.8 | 5.3 / 14.3 | 70 |
+| Old | 9,435 | 12.2 / 27.9 | 5.2 / 16.5 | 29 |
+| New | 8,876 | 15.8 / 39.9 | 6.9 / 22.8 | 74 |
+| Old | 9,983 | 11.8 / 24.3 | 5.0 / 14.4 | 17 |
+| New | 11,993 | 8.7 / 22.4 | 4.1 / 12.4 | 0 |
+
+**The medians are 1.04 times, and the rounds 1.12, 0.94 and 1.20.** The p99 of 150 ms did not recur. Only the last run had primaries: in the other two the host stole time, and the cells stayed spread.
+No call failed in the measured time, and no checker found a violation.
