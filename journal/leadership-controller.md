@@ -14,7 +14,7 @@ Three faults of the [leader shares](leader-share.md) showed on 120 machines and 
 ## Design
 
 `placement/leadership` is pure. It takes one sample per heartbeat, and the peers' loads, utilization, slowness, claim and two flags from their heartbeats.
-[The manual](../docs/fleet.md#leaders) has its rules. The reasons:
+[The manual](../docs/internals/placement.md#leaders) has its rules. The reasons:
 
 | Choice | Why |
 |---|---|

@@ -45,7 +45,7 @@ rejoins, so it vouches for no purge above its freeze.
 
 ## Policy
 
-[Fleet](../docs/fleet.md#splits-and-merges) has the thresholds. Sizes alone prevent oscillation, so a trimmed shard merges within seconds of its compaction. Load needs a memory:
+[Fleet](../docs/internals/placement.md#splits-and-merges) has the thresholds. Sizes alone prevent oscillation, so a trimmed shard merges within seconds of its compaction. Load needs a memory:
 the peak rate, and ten minutes in the shard's state, which outlast its leaders. A split by size resets the peak, or a channel's old shards would stay for its half-life.
 
 "Busy" is 300 requests per second as a leader. The first choice was 1,000, but the 30 nodes of the `grow` scenario lead 350 each, and one with two shards

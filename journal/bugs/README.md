@@ -1,6 +1,7 @@
 # Bugs
 
 Each file has a title and a `State:` line. An open, partly fixed or unfixable bug also has the four list items `Group:`, `Trigger:`, `Effect:` and `Workaround:`.
+[Open bugs](OPEN.md) lists those by group.
 
 <!-- The rest is generated from journal/bugs by: go run ./internal/knownbug/lists/update -->
 

@@ -3,7 +3,7 @@
 State: partly fixed
 
 - Group: Lost data and wrong answers
-- Trigger: An import loads a row that another cluster removed after its export
+- Trigger: You import another cluster's export, and that cluster has deleted one of its rows since
 - Effect: The row returns
 - Workaround: Repeat those deletions
 

@@ -3,8 +3,8 @@
 State: unfixable
 
 - Group: Lost data and wrong answers
-- Trigger: An add commits between a purge's cutoff and its commit
-- Effect: The counter's total keeps the purged adds
+- Trigger: A counter is incremented while a purge of it is in progress
+- Effect: Its total keeps the purged increments
 - Workaround: Purge with a seal. `since <= cutoff` identifies such a total.
 
 **Found by:** a model review of weakened promises; a model tester of deletion showed it on real processes.

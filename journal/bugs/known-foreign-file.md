@@ -3,7 +3,7 @@
 State: partly fixed
 
 - Group: Lost data and wrong answers
-- Trigger: A node of format version 1 or 2 was given a file of the same node ID in another cluster, and is its shard's only voter or was upgraded by an earlier release
+- Trigger: A node of release 0.1.0 or 0.2.0 was given a file of the same node ID in another cluster, and is its shard's only voter or was upgraded by an earlier release
 - Effect: It serves that cluster's rows
 - Workaround: Restore only whole data directories; with several voters, run `verify`
 

@@ -3,7 +3,7 @@
 State: partly fixed
 
 - Group: Lost data and wrong answers
-- Trigger: `recover` or a restore loses the name of a purge that neither the ledger nor its home shard remembers, such as an interrupted one, and the purge is rerun after `recover finish`
+- Trigger: `recover` or a restore forgets the name of a purge, such as an interrupted one, and you rerun that purge after `recover finish`
 - Effect: The rerun takes a new cutoff, and removes newer rows
 - Workaround: Rerun such purges with their first `--cutoff` before `recover finish`.
 

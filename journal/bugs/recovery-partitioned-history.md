@@ -3,8 +3,8 @@
 State: partly fixed
 
 - Group: Lost data and wrong answers
-- Trigger: `recover` runs with an old disk, while the missing nodes have a quorum behind a partition, and write to no backup repository during the command
-- Effect: They keep serving the clients that have not reached the successor, until they see it in a repository. It never gets those writes
+- Trigger: `recover` runs with an old copy of a disk, while the missing nodes still serve behind a partition and write no backup
+- Effect: They accept writes until they see the recovery in the backups, and the recovered cluster never gets those writes
 - Workaround: Stop the missing nodes before `recover`
 
 **Found by** a model review, and reproduced in a store test. A shard split, and a move gave the child a quorum on three nodes. Those were partitioned from the other three,

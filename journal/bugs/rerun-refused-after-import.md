@@ -3,8 +3,8 @@
 State: partly fixed
 
 - Group: Lost data and wrong answers
-- Trigger: An import gives a named batch's key another value with the batch's timestamp, by an undo, or after an unnamed point delete if the batch precedes a restore or cluster version 5; then a rerun beyond `--history`
-- Effect: The identical rerun is refused, and writes nothing
+- Trigger: An import or an undo gives a key of a named batch another value with the same timestamp, and you rerun the batch after `--history`
+- Effect: The identical rerun can be refused, and then writes nothing
 - Workaround: The error names the committed purge. Do not repeat it under another name.
 
 **Found by:** a model tester who compared reruns with a model.

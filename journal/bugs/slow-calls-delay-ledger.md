@@ -3,8 +3,8 @@
 State: partly fixed
 
 - Group: Lost data and wrong answers
-- Trigger: The repository refuses the segments of the directory's leader, and its substitute's first calls take about 20 s in total
-- Effect: The ledger lags over 30 s, so the loss of the cluster then can lose older purges
+- Trigger: The backup repository refuses the node that records purges, and answers its substitute slowly
+- Effect: If the cluster is lost then, a restore can miss purges that are over 30 s old
 - Workaround: Repair the node that `status` names
 
 **Found by:** a model developer, who ran `TestLeaderHandsOverIfOnlySomeOfItsFilesAreRefused/segments` on other seeds. Another reproduced it on real processes.

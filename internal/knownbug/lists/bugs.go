@@ -1,4 +1,4 @@
-// Package lists generates the three lists of bugs from the files in journal/bugs.
+// Package lists generates the lists of bugs from the files in journal/bugs.
 package lists
 
 import (

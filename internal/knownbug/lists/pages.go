@@ -20,7 +20,8 @@ func RenderPages(repository fs.FS) (map[string]string, error) {
 		return nil, err
 	}
 	pages := map[string]string{
-		"README.md": renderLosses(bugs), "docs/known-issues.md": renderKnownIssues(bugs), bugDirectory + "/README.md": renderIndex(bugs),
+		"README.md": renderLosses(bugs), "docs/known-issues.md": renderKnownIssues(bugs),
+		bugDirectory + "/OPEN.md": renderOpenBugs(bugs), bugDirectory + "/README.md": renderIndex(bugs),
 	}
 	for pagePath, list := range pages {
 		content, err := fs.ReadFile(repository, pagePath)
@@ -52,17 +53,31 @@ func renderIndex(bugs []Bug) string {
 	return page.String()
 }
 
-func renderKnownIssues(bugs []Bug) string {
-	var page strings.Builder
-	for _, group := range groups {
-		fmt.Fprintf(&page, "\n## %s\n\n| Trigger | Effect | Workaround | Bug |\n|---|---|---|---|\n", group)
-		for _, bug := range bugs {
-			if bug.Group == group {
-				fmt.Fprintf(&page, "| %s | %s | %s | [%s](%s) |\n", bug.Trigger, bug.Effect, bug.Workaround, bug.State, path.Base(bug.Path))
-			}
+// renderTable returns a section with one row for each bug that isListed accepts.
+func renderTable(heading string, bugs []Bug, isListed func(Bug) bool) string {
+	var section strings.Builder
+	fmt.Fprintf(&section, "\n## %s\n\n| Trigger | Effect | Workaround | Bug |\n|---|---|---|---|\n", heading)
+	for _, bug := range bugs {
+		if isListed(bug) {
+			fmt.Fprintf(&section, "| %s | %s | %s | [%s](%s) |\n", bug.Trigger, bug.Effect, bug.Workaround, bug.State, path.Base(bug.Path))
 		}
 	}
-	return rebaseLinks(page.String(), "..")
+	return section.String()
+}
+
+func renderOpenBugs(bugs []Bug) string {
+	var page strings.Builder
+	for _, group := range groups {
+		page.WriteString(renderTable(group, bugs, func(bug Bug) bool { return bug.Group == group }))
+	}
+	return page.String()
+}
+
+// renderKnownIssues returns the manual's short list: the losses, and the other bugs that no release can fix.
+func renderKnownIssues(bugs []Bug) string {
+	losses := renderTable(lossGroup, bugs, func(bug Bug) bool { return bug.Group == lossGroup })
+	limits := renderTable("Permanent limits", bugs, func(bug Bug) bool { return bug.Group != lossGroup && bug.State == "unfixable" })
+	return rebaseLinks(losses+limits, "..")
 }
 
 func renderLosses(bugs []Bug) string {
