@@ -33,7 +33,11 @@ Floors could resolve idle shards without entries. That was not built, because ne
 
 ## Measurements
 
-[The manual](../docs/feed.md#performance) has the figures of the quiet machine. These are single runs on a busy one.
+On a quiet 32-core virtual machine, 20 nodes with 1,500 shards took 78,000 rows/s in three alternating runs of `measure fleet-rate --backup -- --feed-partitions=4`, shortened to 24 s.
+Without a backup or a feed, they stored 11,484 to 13,044 rows/s per core, at a write p99 of 19 to 23 ms. With a continuous backup and the whole feed, they stored 6 to 9% fewer, at 19 to 31 ms.
+The p99 lag was 74 to 77 ms for events, and 0.8 s for `resolved`. On a busy machine, 10,000 feeds of channels took 0.3 cores.
+
+These are single runs on a busy machine.
 
 | Case | Result |
 |---|---|

@@ -29,7 +29,7 @@ func newBackupRestoreCommand(app *app) *cobra.Command {
 	restore := &restoreCommand{app: app, spans: spanFlags{requiresSeparator: true}}
 	command := newRepositoryCommand(app, "restore URL (--take-over | --drill | SPAN [--live])",
 		"Restore a time into a new cluster, or a span into the live one, without the rows that were purged since", restore.runCommand)
-	command.Long += "\n\n" + spanHelp
+	command.Long += "\n\n" + restoreDetails + "\n\n" + spanHelp
 	flags := command.Flags()
 	restore.spans.addTo(command)
 	flags.Var((*timestampFlag)(&restore.source.Timestamp), "at",

@@ -77,7 +77,7 @@ func newExportCommand(app *app) *cobra.Command {
 		Use:   "export SPAN [FILE]",
 		Short: "Write the rows of a span at one timestamp as JSON Lines",
 		Long: "Write the rows of a span at one timestamp as JSON Lines, to FILE or standard output.\n" +
-			"A hold keeps that timestamp readable, and delays erasure in the span, until the export ends.\n\n" + spanHelp,
+			"A hold keeps that timestamp readable, and delays erasure in the span, until the export ends.\n\n" + exportDetails + "\n\n" + spanHelp,
 		Example: "  tidemark export --prefix acme/ acme.jsonl\n  tidemark export --prefix acme/ acme.jsonl --resume\n  tidemark export --all | zstd > backup.jsonl.zst",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -17,7 +17,7 @@ func newHoldCommand(app *app) *cobra.Command {
 		Use:   "hold",
 		Short: "Keep the deleted and overwritten rows of a span readable",
 		Long: "Keep the deleted and overwritten rows of a span readable at earlier timestamps, until the hold is released.\n" +
-			"Deletes still apply. Only their erasure waits.",
+			"Deletes still apply. Only their erasure waits.\n\n" + holdDetails,
 		Example: "  tidemark hold create --prefix acme/ --name case-17\n  tidemark hold release case-17",
 	}
 	command.AddCommand(newHoldCreateCommand(app), newHoldListCommand(app), newHoldReleaseCommand(app))

@@ -56,7 +56,9 @@ func newImportCommand(app *app) *cobra.Command {
 
 Rows keep their timestamps, and the highest one of a key wins. Every purge and point delete after the file's
 as-of time applies to them. This cluster's exports contain that time; --exported-at or --job gives it for other
-files. A file without one fills only absent keys, and stops at a key that a deletion may have covered.`,
+files. A file without one fills only absent keys, and stops at a key that a deletion may have covered.
+
+` + importDetails,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			err := flags.validateFlags(command, paths)

@@ -19,7 +19,7 @@ func newImportJobCommand(app *app) *cobra.Command {
 		Use:   "import-job",
 		Short: "Remember the point deletes of a span during a migration",
 		Long: "Remember the point deletes of a span during a migration, beyond --history. Create the job before\n" +
-			"the source's snapshot, and pass it to import as --job. It keeps keys, but no values.",
+			"the source's snapshot, and pass it to import as --job. It keeps keys, but no values.\n\n" + importJobDetails,
 		Example: "  tidemark import-job create --prefix acme/ --name acme-migration\n  tidemark import --job acme-migration acme-*.jsonl\n" +
 			"  tidemark import-job end acme-migration",
 	}

@@ -18,6 +18,9 @@ import (
 	"github.com/wilvane/tidemark/tuple"
 )
 
+// chatPage has the procedures of chat.py that the manual links to. It is relative to docs.
+const chatPage = "../examples/chat/README.md"
+
 // message has the values of the variables in the tuples of data-modelling.md.
 type message struct{ tenant, channel, user, sequence, hash string }
 
@@ -148,7 +151,7 @@ wc -l <expected # prints 5`)
 // Bob's first message was edited before the case, and Alice is erased while it is open.
 func TestProcedureHoldsOnePersonWhileAnotherIsErased(t *testing.T) {
 	t.Parallel()
-	held, blocks := message{"12", "general", "bob", "1", "h1"}, readProcedure(t, "holds.md", "Holding one person")
+	held, blocks := message{"12", "general", "bob", "1", "h1"}, readProcedure(t, chatPage, "Holding one person")
 	member, key := held.readTuples(t, "Member")[0], held.readTuples(t, "Message")[0]
 	runProcedure(t, []string{"--history=20s", "--erasure-deadline=30s"}, formatPythonPath(t)+`
 list_copies() { tidemark scan --tuple held --output json | jq -r '[.rows[]?.value] | join(",")'; }
@@ -175,7 +178,7 @@ list_copies | wc -c # prints 1`)
 
 func TestProcedureMigratesATenantsState(t *testing.T) {
 	t.Parallel()
-	migration := formatPythonPath(t) + readProcedure(t, "data-modelling.md", "Migrating from a policy per tenant")[0]
+	migration := formatPythonPath(t) + readProcedure(t, chatPage, "Migrating from a policy per tenant")[0]
 	runProcedure(t, nil, listKeys+`
 tidemark retention set --tuple 12 --keep 30d --yes
 tidemark put --tuple settings,12,general,member,bob ''

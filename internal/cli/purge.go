@@ -29,7 +29,8 @@ const (
 func init() { registerCommand(groupData, newPurgeCommand) }
 
 func newPurgeCommand(app *app) *cobra.Command {
-	command := &cobra.Command{Use: "purge", Short: "Show the receipts of purges, follow their erasure, or undo them"}
+	const summary = "Show the receipts of purges, follow their erasure, or undo them"
+	command := &cobra.Command{Use: "purge", Short: summary, Long: summary + ".\n\n" + purgeDetails}
 	command.AddCommand(newPurgeListCommand(app), newPurgeStatusCommand(app), newPurgeWaitCommand(app),
 		newPurgeUndoCommand(app), newPurgeSettingsCommand(app), newPurgeReleaseCommand(app))
 	return command

@@ -23,7 +23,7 @@ func newPurgeUndoCommand(app *app) *cobra.Command {
 		Short: "Load the rows that a purge removed, within the history",
 		Long: "Load the rows that a purge has removed, as they were just before it, with their timestamps. Rows that another purge or a\n" +
 			"point delete covers stay removed. The receipt becomes undone, which is final. Repeating the command is safe.\n" +
-			"The ID of a retention policy stands for all its purges. If it is the current policy of its span, that keeps its rows forever.",
+			"The ID of a retention policy stands for all its purges. If it is the current policy of its span, that keeps its rows forever.\n\n" + purgeUndoDetails,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return app.undoPurge(command.Context(), arguments[0], isDryRun, isConfirmed)

@@ -67,7 +67,7 @@ func newRecoverCommand(app *app) *cobra.Command {
 		Use:   "recover",
 		Short: "Continue as a new cluster, without the nodes that are missing or the data that is lost",
 		Long: recoveryRisk + "\n\nUse it when 'tidemark status' says that a shard needs it. It cannot replace a lost majority.\n" +
-			"It calls each node at its advertised address. If it is interrupted, run it again.",
+			"It calls each node at its advertised address. If it is interrupted, run it again.\n\n" + recoverDetails,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			var destroyedIDs []identity.NodeID

@@ -20,7 +20,7 @@ func newSealCommand(app *app) *cobra.Command {
 		Use:   "seal",
 		Short: "Refuse every put in a span",
 		Long: "Refuse every batch that puts a key of a span, until all of its seals are removed. Reads and deletes still work.\n" +
-			"To seal a span and remove its rows, use \"delete-range --seal\".",
+			"To seal a span and remove its rows, use \"delete-range --seal\".\n\n" + sealDetails,
 		Example: "  tidemark seal create --prefix acme/ --name freeze-acme\n  tidemark seal list\n  tidemark seal remove freeze-acme",
 	}
 	command.AddCommand(newSealCreateCommand(app), newSpanListCommand(app, "List the seals", app.listSeals), newSealRemoveCommand(app))
