@@ -93,7 +93,7 @@ These are the medians of the newer commit's three runs, from `--details`. All no
 | | `fleet-rate`: 20 nodes | `saturated`: 5 nodes |
 |---|---|---|
 | Rows/s | 78,391 | 138,894 |
-| CPU time per row, µs; its ratio to the [roofline](../docs/performance.md#roofline) of 8.8 | 73.4; 8.3 | 36.1; 4.1 |
+| CPU time per row, µs; its ratio to the [roofline](past-performance-runs.md#the-roofline-of-080) of 8.8 | 73.4; 8.3 | 36.1; 4.1 |
 | Write, median and p99, ms | 11.1, 18.3 | 9.2, 17.7 |
 | Its mean wait for a batch; for replication and syncs; for apply | 3.08; 5.71; 0.15 | 1.56; 4.97; 0.30 |
 | Read, median and p99, ms | 4.5, 8.8 | 4.4, 8.7 |

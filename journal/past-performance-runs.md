@@ -198,3 +198,36 @@ Commits 064b633 and 0ff713f alternated by the same method, with seeds 8101 to 81
 | | 0.7.0 | 7,820 (7,610-8,380) | 4.0; 7.6 (7.3-7.6) | 1.2; 2.5 (2.3-2.7) |
 | `saturated` | 0.8.0 | 28,930 (27,630-29,340) | 9.0; 17.0 (17.0-18.1) | 4.3; 8.5 (8.3-9.3) |
 | | 0.7.0 | 27,920 (21,090-29,040) | 9.3; 18.2 (17.2-26.4) | 4.4; 8.8 (8.6-14.6) |
+
+## The summary of b652e790 against PostgreSQL
+
+Commit b652e790 alternated with [PostgreSQL 18.6 with four standbys](../experiments/postgres-comparison/README.md) on **five cores of a busy Xeon virtual machine**, which the generator shared.
+[The journal](results-of-0.9.0.md#postgresql) has the commands and every run.
+
+| `light`, three runs | Rows/s per core | Write p50; p99, ms | Read p50; p99, ms |
+|---|---|---|---|
+| Tidemark | 10,040 (9,090-10,210) | 3.0; 6.7-8.1 | 1.1; 4.1-4.9 |
+| PostgreSQL | 3,160 (3,140-3,220) | 1.6; 15-46 | 0.6; 2.1-2.3 |
+
+With one worker instead of four, PostgreSQL [earlier](#fixed-rates) stored a third more rows per core.
+
+| Saturated [shape](../docs/internals/measuring.md#shapes), 200 clients, one run | Rows/s per core over PostgreSQL |
+|---|---|
+| `messaging` | 2.05 |
+| `gets`, the worst | 1.16 |
+| `small-deletes` | 1.56, with a read p99 of 22 ms against 46 |
+| Geometric mean of 12 shapes | 2.13 |
+
+## The roofline of 0.8.0
+
+CPU time per row over all five replicas, for [a 60 s `peak` run](steady-peak.md#what-remains) of a 0.8.0 build. A write call has 2.07 rows.
+
+| Part | Roofline, µs | Source |
+|---|---|---|
+| Storage engine | 5.3 | [Its roofline](../docs/internals/performance-engine.md#the-main-job), without the cache of repeated pages |
+| Writing the log | 0.4 | 112 value bytes, five times, at 0.65 ns each |
+| Sending read results | 3.1 | 4,700 value bytes, assuming the same cost per byte |
+| Total | 8.8 | |
+| **Measured** | **32.4** | 3.7 times the roofline |
+
+The roofline counts only moving and compressing bytes.

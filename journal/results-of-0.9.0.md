@@ -61,14 +61,14 @@ Ratios are rows/s per core over 0.5.0, unless they name PostgreSQL. Pairs are wr
 | `fleet-peak` | 27,000 | Missed | 25 / 10 | Missed |
 | `peak` | 1.35 times | Missed [earlier](past-performance-runs.md#later-853ecdd-against-050): 0.88 | 25 / 10 | Missed |
 | `bursts` | None | | 25 / 10 | Missed |
-| `light` | Twice PostgreSQL | Met [on another machine](../docs/performance.md#postgresql) | 7 / 2 | Missed |
+| `light` | Twice PostgreSQL | Met [on another machine](past-performance-runs.md#the-summary-of-b652e790-against-postgresql) | 7 / 2 | Missed |
 
 `fleet-peak` met its limit of four cores per node, with a mean of 0.92. Saturated nodes should use their cores: missed, as five nodes used 4.9 of
 the 32 shared vCPUs. These runs did not measure the other targets:
 
 | Load | Target | Other runs |
 |---|---|---|
-| 12 saturated shapes, 200 clients | 4 times PostgreSQL, none below 2 | [Missed](../docs/performance.md#postgresql) |
+| 12 saturated shapes, 200 clients | 4 times PostgreSQL, none below 2 | [Missed](past-performance-runs.md#the-summary-of-b652e790-against-postgresql) |
 | Many small range deletes on a few channels | Twice PostgreSQL, with no worse read p99 | CPU missed, reads met |
 | [Separate machines](../docs/internals/performance-fleet.md) | 1.5 times; reads within three round trips, writes within 6 ms more (42 / 36) | Latency missed |
 | Mutual TLS | Costs at most 15% | |
