@@ -38,25 +38,32 @@ const purgeDetails = `With TLS, a user without the role monitor sees only the pu
 sees only the keys that it may read, write or range-delete, and needs all of them to look up a purge without spans.
 The state still covers the hidden keys, but their newer rows are unknown, so --require-empty exits with code 6.
 A list also has the user's part of other purges, without the name and with the state of that part.
+It says if older receipts have expired, in JSON by expired_through. After the delay restored_disk, a receipt is kept
+for the whole retention from its second confirmation.
 
 Changing the settings needs the role admin, and returns once every shard has logged them. If a shard has no
 quorum, it exits with code 4; repeat it.
 
-A name is UTF-8, and not in the form of a purge ID or a policy ID. The console and the metric
-tidemark_erasure_lag_seconds count a given-up purge until its repetition is erased, or its own receipt expires.
-A shard records the 256 newest purges that were undone in it. If that list is full at a recovery, all its older
-purges become undone; repeat those that must be erased.`
+A name is UTF-8, and not in the form of a purge ID or a policy ID. The lookup of a name that no run has claimed
+needs no data shard. An explicit cutoff that a program has not described matches only the same cutoff, or another
+without a description.
+
+The console and the metric tidemark_erasure_lag_seconds count a given-up purge until its repetition is erased,
+or its own receipt expires. A shard records the 256 newest purges that were undone in it. If that list is full at a
+recovery, all its older purges become undone; repeat those that must be erased.`
 
 const purgeUndoDetails = `A name also stands for its given-up runs. With TLS, the command exits with code 6 before its first mark unless the
 user may hold all of the rows, in at most 64 holds. If it fails after it has taken its holds, they last an hour,
-except after a refusal for the history. The error names the purges that are marked, and those that may be.
+also if it may not stop its policy, but not after a refusal for the history.
+The error names the purges that are marked, and those that may be.
 
 Sealed rows give exit code 9; if seals cover every row, nothing changes. The undo of several purges omits and lists
 those that have left the history. If one of them is already undone, it loads the other rows and exits with code 2,
 because it cannot tell whether an earlier run has loaded that purge's rows. If none has, use import --undo.`
 
 const restoreDetails = `The default time is one that covers the spans within 30 s of the newest. It is refused if a span, or the ledger, ends
-over 30 s before other rows do. The times are chosen once, whatever the source writes later.
+over 30 s before other rows do. The times are chosen once, whatever the source writes later. A hold that this restore
+shortens has its history again in a later restore of a base with that history.
 
 If the previous writer has written within 10 minutes or is still restoring, --take-over watches it for up to 14 s.
 It fences nobody, and exits with code 2, if that writer has written since the plan was made, unless you pass
