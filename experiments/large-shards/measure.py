@@ -50,7 +50,8 @@ class Cluster:
             report = json.loads(generator.communicate()[0])
             fields = ("write_p50_ms", "write_p99_ms", "read_p50_ms", "read_p99_ms", "longest_write_ms", "error_count", "violation_count")
             line += "; " + " ".join(f"{name}={report[name]:.1f}" for name in fields)
-        print(line, [round(shard["stored_bytes"] / 2**20) for shard in self.list_shards()], "MiB", flush=True)
+        sizes = sorted(round(shard["stored_bytes"] / 2**20) for shard in self.list_shards())
+        print(f"{line}; {len(sizes)} shards of {sizes[0]} to {sizes[-1]} MiB, {sum(sizes)} in all", flush=True)
 
 
 def fill_shards(cluster: Cluster) -> None:

@@ -21,8 +21,8 @@ func (directory *Directory) startService(shardID identity.ShardID) {
 		Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Store: options.Store, Routes: options.Routes,
 		AgentCatalog: directory.catalog.Catalog, Random: options.Random, Logger: options.Logger, Stats: &directory.serviceStats,
 		GetSeed: directory.GetSeed, PublishAddress: directory.publishAddress, CheckAddress: directory.addressChecker,
-		CallAgent: directory.callAgentByAnyPath,
-		SendSeed:  func(node identity.NodeID, seed *Seed) { seedMethod.Notify(options.Endpoint, node, seed) },
+		CallAgent: directory.callAgentByAnyPath, GetSplitBytes: directory.balancer.GetSplitBytes,
+		SendSeed: func(node identity.NodeID, seed *Seed) { seedMethod.Notify(options.Endpoint, node, seed) },
 		Restart: func() {
 			directory.stopService(shardID)
 			directory.startService(shardID)

@@ -95,6 +95,8 @@ func (directory *Directory) executeOrder(order *directorypb.ShardOrder, done fun
 	case order.CancelMove:
 		options.Store.CancelMove(shardID)
 		done(nil)
+	case order.Consolidates:
+		directory.balancer.OfferForConsolidation(shardID, done)
 	case len(order.SplitKeys) > 0:
 		directory.balancer.SplitShard(shardID, order.SplitKeys, balancer.SplitByCommand,
 			func(_ []identity.ShardID, failure *pb.Error) { done(failure) })

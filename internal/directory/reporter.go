@@ -217,7 +217,7 @@ func (reporter *reporter) refineWatermarks(current watermark.Map) watermark.Map 
 
 func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.Report {
 	options, report := &reporter.options, reporter.makeNodeReport(reporter.sumReplicas(replicas))
-	report.Usages, reporter.lastListing = reporter.meter.TakeChanges(replicas), report
+	report.Usages, reporter.lastListing = reporter.balancer.TakeChanges(replicas), report
 	for _, replica := range replicas {
 		descriptor := replica.Descriptor
 		if !replica.IsLeader && replica.Leader != 0 {

@@ -112,6 +112,9 @@ func (service *Service) IsMerging(id identity.ShardID) bool {
 	return service.targets[id] != nil || leader != nil && leader.IsMerging()
 }
 
+// IsTarget reports whether the node drives a merge into the shard.
+func (service *Service) IsTarget(id identity.ShardID) bool { return service.targets[id] != nil }
+
 // SendOffer asks the leader of the shard before the offered one to merge them. done gets nil once that has begun.
 func (service *Service) SendOffer(offer *mergepb.Offer, done func(*pb.Error)) {
 	isSystem := identity.ShardID(offer.ShardId).IsSystem()

@@ -30,6 +30,8 @@ const (
 	// From maxReserveTombstoneBytes on, no tombstones are copied to such a disk. They precede the rows, so the first chunk
 	// of a source that has more reaches this limit, and the attempt copies nothing.
 	maxReserveTombstoneBytes = defaultChunkBytes
+	// consolidationBytesPerSecond limits the first pass of a consolidation, which has no deadline and lasts for hours.
+	consolidationBytesPerSecond = 8 << 20
 	// drainDuration is how long a shard refuses cross-shard writes after each poll for the unresolved ones.
 	drainDuration = 2 * maxPollInterval
 	// A step that waits for a condition polls it at a growing interval. The merge is cancelled after stepTimeout, or
@@ -48,6 +50,8 @@ type target struct {
 	sourceID uint64
 	// removesBound is set if erasure waits for the merge.
 	removesBound bool
+	// maxBytesPerSecond limits the first pass.
+	maxBytesPerSecond int64
 	// copiedRowBytes sums the records of the chunks that have a readable version.
 	copiedRowBytes int
 	// copiedTombstoneBytes sums the estimates of the chunks' tombstones.
@@ -178,7 +182,10 @@ func (service *Service) handleOffer(leader *replica.Replica, offer *mergepb.Offe
 		done(failure)
 		switch {
 		case failure == nil:
-			added.sourceID, added.removesBound = source.Id, removesBound
+			added.sourceID, added.removesBound, added.maxBytesPerSecond = source.Id, removesBound, snapshot.BaseBytesPerSecond
+			if offer.Reason == mergepb.Reason_REASON_CONSOLIDATION {
+				added.maxBytesPerSecond = consolidationBytesPerSecond
+			}
 			added.prepareVoters(source)
 		case !added.isStopped():
 			added.stopMerge()
@@ -290,7 +297,7 @@ func (target *target) advanceCursor(next *mergepb.Cursor, byteCount int) {
 		target.chunkIndexes = append(target.chunkIndexes[len(target.chunkIndexes)/maxVoterLag:], target.leader.GetState().AppliedIndex)
 	}
 	if target.passCount == 1 {
-		bytesPerSecond := min(target.Store.GetBudgets().SnapshotBytesPerSecond, snapshot.BaseBytesPerSecond)
+		bytesPerSecond := min(target.Store.GetBudgets().SnapshotBytesPerSecond, target.maxBytesPerSecond)
 		delay = time.Duration(byteCount*len(target.targets)) * time.Second / time.Duration(bytesPerSecond)
 	}
 	target.scheduleStep(delay, target.copyChunk)

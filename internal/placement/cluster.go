@@ -56,6 +56,10 @@ type Shard struct {
 	Target Copyset
 	// IsPinned is true if an operator placed the shard. Only a repair moves it.
 	IsPinned bool
+	// HasLegacyBound is true if a consolidation may remove the start key, and IsMergeDelayed if it must wait to do so.
+	HasLegacyBound, IsMergeDelayed bool
+	// IsMergeTarget is true while the shard stores the copy of a merge.
+	IsMergeTarget bool
 }
 
 // Copyset is a sorted set of nodes that hold the same shards. It is immutable.

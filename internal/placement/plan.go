@@ -24,6 +24,8 @@ type Input struct {
 	PreSplit *PreSplit
 	// CanBalance permits moves that only improve balance or return a shard to a copyset.
 	CanBalance bool
+	// SplitBytes is the size above which a shard splits. Zero plans no merges.
+	SplitBytes uint64
 }
 
 // Move gives a shard a new target. A nil Target ends its move.
@@ -44,6 +46,7 @@ type Plan struct {
 	// Moves is in the order of application.
 	Moves  []Move
 	Splits []Split
+	Merges []Merge
 	// Cancellations are the shards with a learner on a node that runs, but cannot receive a replica.
 	Cancellations []*pb.ShardDescriptor
 	// NeedsBalancing is true if there would be more moves with CanBalance, or might be.
@@ -87,11 +90,11 @@ type planner struct {
 }
 
 // MakePlan decides which moves start and end. In order of priority, it repairs shards, continues
-// the pre-split, returns shards to copysets, and balances the nodes.
+// the pre-split, returns shards to copysets, balances the nodes, and consolidates small shards.
 func MakePlan(input Input) Plan {
 	planner := newPlanner(input)
 	if planner.repairShards() { // The repair needs the budget, and changes the loads.
-		input.CanBalance = false
+		input.CanBalance, input.SplitBytes = false, 0
 	}
 	if input.PreSplit != nil {
 		planner.continuePreSplit(input.PreSplit)
@@ -110,6 +113,9 @@ func MakePlan(input Input) Plan {
 	planner.plan.NeedsBalancing = planner.plan.NeedsBalancing || len(planner.plan.Outliers) > 0
 	if input.CanBalance {
 		planner.balanceNodes()
+	}
+	if input.SplitBytes != 0 {
+		planner.planConsolidation(input.SplitBytes)
 	}
 	return planner.plan
 }

@@ -24,7 +24,7 @@ const RuleBoundMark = uint64(hlc.MaxTimestamp)
 
 // copyWithoutPurge accepts nil.
 func copyWithoutPurge(boundary *shardpb.Boundary) *shardpb.Boundary {
-	return &shardpb.Boundary{IsManual: boundary.GetIsManual(), ExpirationTimestamp: boundary.GetExpirationTimestamp()}
+	return &shardpb.Boundary{IsManual: boundary.GetIsManual(), ExpirationTimestamp: boundary.GetExpirationTimestamp(), IsLegacy: boundary.GetIsLegacy()}
 }
 
 // MarksAllDeletions is false while only markPurgedSpan marks the Boundary.
@@ -114,7 +114,14 @@ func (machine *Machine) markChildren(children []*State) {
 }
 
 // raiseClusterVersion marks a start key that the cluster has chosen, because earlier versions have missed deletions of its rows.
+// It also records that the key dates from the time of small shards.
 func (state *State) raiseClusterVersion(clusterVersion uint32) {
+	if !version.LargeShards.IsEnabled(state.ClusterVersion) && version.LargeShards.IsEnabled(clusterVersion) &&
+		len(state.Descriptor.Start) > 0 && !state.Descriptor.GetShardID().IsSystem() {
+		boundary := &shardpb.Boundary{IsLegacy: true}
+		proto.Merge(boundary, state.Boundary)
+		state.Boundary = boundary
+	}
 	markedAllDeletions := state.MarksAllDeletions()
 	state.ClusterVersion = max(state.ClusterVersion, clusterVersion)
 	if !markedAllDeletions && state.MarksAllDeletions() &&

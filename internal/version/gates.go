@@ -96,6 +96,8 @@ var GatedFields = map[string]Gate{
 	"tidemark.directory.v1.ClusterRecord.bounds_erased_through": RemovedBounds,
 	"tidemark.directory.v1.ClusterRecord.bound_erasure_targets": RemovedBounds,
 
+	"tidemark.shard.v1.Boundary.is_legacy": LargeShards,
+
 	"tidemark.directory.v1.CacheFile.horizon": RouteTree,
 
 	"tidemark.directory.v1.ClusterRecord.leveled_spans": StoredReceiptStates,

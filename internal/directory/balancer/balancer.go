@@ -130,7 +130,7 @@ func (balancer *Balancer) splitBySize(shards []store.ReplicaInfo) {
 		balancer.options.Store.FindSplitKey(shardID, func(key []byte) {
 			delete(balancer.splitting, shardID)
 			// Balance alone is not worth turning a busy channel's writes into two-phase commits.
-			if len(key) > 0 && (uint64(replica.Bytes) > balancer.getSplitBytes() || !balancer.options.Store.GetRequestSampler(shardID).DividesRequests(key)) {
+			if len(key) > 0 && (uint64(replica.Bytes) > balancer.GetSplitBytes() || !balancer.options.Store.GetRequestSampler(shardID).DividesRequests(key)) {
 				balancer.splitNearKey(shardID, key, splitBySize)
 			}
 		})

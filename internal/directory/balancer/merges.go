@@ -33,6 +33,7 @@ const (
 // Merger runs merges.
 type Merger interface {
 	IsMerging(id identity.ShardID) bool
+	IsTarget(id identity.ShardID) bool
 	PlanBoundaryRemoval(id identity.ShardID, maxCopyBytes int, done func(split merge.Split, isDue bool))
 	AlignSplitKey(id identity.ShardID, key []byte, done func(split merge.Split, isAligned bool))
 	SendOffer(offer *mergepb.Offer, done func(*pb.Error))
@@ -41,7 +42,7 @@ type Merger interface {
 // isTooLarge reports whether a shard with the replicas of descriptor would split by size at byteCount.
 func (balancer *Balancer) isTooLarge(byteCount uint64, descriptor *pb.ShardDescriptor) bool {
 	load := balancer.clusterLoad
-	return byteCount > balancer.getSplitBytes() || !balancer.options.DisableBalancing &&
+	return byteCount > balancer.GetSplitBytes() || !balancer.options.DisableBalancing &&
 		placement.IsTooLargeToBalance(byteCount, load.GetMeanBytes(), int(load.GetNodeCount()), descriptor.CountVoters())
 }
 
@@ -173,16 +174,23 @@ func (balancer *Balancer) isMergeCandidate(source store.ReplicaInfo) bool {
 	id := source.Descriptor.GetShardID()
 	peakRate, isKnown := balancer.meter.getPeakRate(id)
 	return isKnown && len(source.Descriptor.Start) > 0 && !balancer.splitting[id] && !source.Boundary.GetIsManual() &&
-		hlc.Timestamp(source.Boundary.GetExpirationTimestamp()) <= balancer.options.GetPhysicalTime() &&
+		!balancer.isRecentLoadSplit(source) && !balancer.awaitsConsolidation(source) &&
 		!balancer.isTooLarge(sourceSizeMargin*uint64(source.Bytes), source.Descriptor) && !balancer.isDivisible(splitMargin*peakRate)
+}
+
+func (balancer *Balancer) isRecentLoadSplit(source store.ReplicaInfo) bool {
+	return hlc.Timestamp(source.Boundary.GetExpirationTimestamp()) > balancer.options.GetPhysicalTime()
 }
 
 // CheckMergeOffer reports why a source should not merge into targetID, which this node leads.
 func (balancer *Balancer) CheckMergeOffer(targetID identity.ShardID, offer *mergepb.Offer) *pb.Error {
-	if offer.Reason != mergepb.Reason_REASON_SIZE {
+	if offer.Reason != mergepb.Reason_REASON_SIZE && offer.Reason != mergepb.Reason_REASON_CONSOLIDATION {
 		return nil
 	}
 	target := balancer.options.Store.DescribeReplica(targetID)
+	if offer.Reason == mergepb.Reason_REASON_CONSOLIDATION {
+		return balancer.checkConsolidation(target, offer)
+	}
 	peakRate, isKnown := balancer.meter.getPeakRate(targetID)
 	switch byteCount, requestRate := uint64(target.Bytes)+offer.Bytes, peakRate+offer.RequestRate; {
 	// A new directory leader sends no cluster load at first, and the limits depend on it.

@@ -198,7 +198,8 @@ func (meter *Meter) recordSplit(parentID identity.ShardID, requestCount uint64, 
 }
 
 // TakeChanges returns the usages that the service does not know well enough.
-func (meter *Meter) TakeChanges(replicas []store.ReplicaInfo) (changes []*directorypb.ShardUsage) {
+func (balancer *Balancer) TakeChanges(replicas []store.ReplicaInfo) (changes []*directorypb.ShardUsage) {
+	meter := balancer.meter
 	hasChanged := func(old, current, minChange float64) bool {
 		return math.Abs(current-old) > max(minChange, reportedChangeFraction*old)
 	}
@@ -207,13 +208,13 @@ func (meter *Meter) TakeChanges(replicas []store.ReplicaInfo) (changes []*direct
 		if !replica.IsLeader || !meter.isMeasured(shardID) {
 			continue
 		}
-		usage := meter.shards[shardID]
+		usage, hasLegacyBound, isTarget := meter.shards[shardID], balancer.hasLegacyBound(replica), balancer.options.Merger.IsTarget(shardID)
 		if usage.reported == nil || hasChanged(float64(usage.reported.Bytes), float64(replica.Bytes), reportedByteChange) ||
 			hasChanged(float64(usage.reported.RequestRate), usage.requestRate, reportedRateChange) ||
-			usage.reported.IsMerging != replica.IsMerging {
+			usage.reported.IsMerging != replica.IsMerging || usage.reported.HasLegacyBound != hasLegacyBound || usage.reported.IsMergeTarget != isTarget {
 			usage.reported = &directorypb.ShardUsage{
 				ShardId: uint64(shardID), Bytes: uint64(replica.Bytes), RequestRate: float32(usage.requestRate),
-				IsMerging: replica.IsMerging, IsManuallySplit: replica.Boundary.GetIsManual(),
+				IsMerging: replica.IsMerging, IsManuallySplit: replica.Boundary.GetIsManual(), HasLegacyBound: hasLegacyBound, IsMergeTarget: isTarget,
 			}
 			changes = append(changes, usage.reported)
 		}

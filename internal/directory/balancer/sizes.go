@@ -18,8 +18,8 @@ const (
 	mergeBytesPerSecond, maxPromptMergeBytes = 2 << 20, 16 << 20
 )
 
-// getSplitBytes returns the size above which a shard splits. All nodes derive it from the same mean, so none merges what another splits.
-func (balancer *Balancer) getSplitBytes() uint64 {
+// GetSplitBytes returns the size above which a shard splits. All nodes derive it from the same mean, so none merges what another splits.
+func (balancer *Balancer) GetSplitBytes() uint64 {
 	switch diskBytes := balancer.clusterLoad.GetMeanDiskBytes(); {
 	case balancer.options.SplitBytes != 0:
 		return balancer.options.SplitBytes
@@ -34,7 +34,7 @@ func (balancer *Balancer) getSplitBytes() uint64 {
 
 // getMaxBoundCopyBytes limits the history that the merge of a purged bound copies, because an erasure waits for it.
 func (balancer *Balancer) getMaxBoundCopyBytes() int {
-	return int(min(balancer.getSplitBytes(), minDefaultSplitBytes) / sourceSizeMargin)
+	return int(min(balancer.GetSplitBytes(), minDefaultSplitBytes) / sourceSizeMargin)
 }
 
 // sumDelayedMergeBytes returns the size of those of shards that wait for isCopyDue.

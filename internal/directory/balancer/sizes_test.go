@@ -28,7 +28,7 @@ func TestSplitSizeFollowsTheClusterVersionAndTheDisks(t *testing.T) {
 			options:     Options{SplitBytes: test.flagBytes, GetClusterVersion: func() uint32 { return test.clusterVersion }},
 			clusterLoad: &directorypb.ClusterLoad{MeanDiskBytes: test.diskBytes},
 		}
-		require.Equal(t, test.expected, balancer.getSplitBytes(), name)
+		require.Equal(t, test.expected, balancer.GetSplitBytes(), name)
 		require.Equal(t, 384<<20, balancer.getMaxBoundCopyBytes(), name)
 	}
 }

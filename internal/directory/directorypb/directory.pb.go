@@ -1631,8 +1631,12 @@ type ShardUsage struct {
 	// As in ShardInfo.
 	IsMerging       bool `protobuf:"varint,60,opt,name=is_merging,json=isMerging,proto3" json:"is_merging,omitempty"`
 	IsManuallySplit bool `protobuf:"varint,61,opt,name=is_manually_split,json=isManuallySplit,proto3" json:"is_manually_split,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A consolidation may remove the shard's start key.
+	HasLegacyBound bool `protobuf:"varint,165,opt,name=has_legacy_bound,json=hasLegacyBound,proto3" json:"has_legacy_bound,omitempty"`
+	// The shard stores the copy of a merge, or prepares to.
+	IsMergeTarget bool `protobuf:"varint,166,opt,name=is_merge_target,json=isMergeTarget,proto3" json:"is_merge_target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardUsage) Reset() {
@@ -1696,6 +1700,20 @@ func (x *ShardUsage) GetIsMerging() bool {
 func (x *ShardUsage) GetIsManuallySplit() bool {
 	if x != nil {
 		return x.IsManuallySplit
+	}
+	return false
+}
+
+func (x *ShardUsage) GetHasLegacyBound() bool {
+	if x != nil {
+		return x.HasLegacyBound
+	}
+	return false
+}
+
+func (x *ShardUsage) GetIsMergeTarget() bool {
+	if x != nil {
+		return x.IsMergeTarget
 	}
 	return false
 }
@@ -3167,6 +3185,8 @@ type ShardOrder struct {
 	LeaderNodeId uint32 `protobuf:"varint,6,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	// Remove the learner.
 	CancelMove bool `protobuf:"varint,8,opt,name=cancel_move,json=cancelMove,proto3" json:"cancel_move,omitempty"`
+	// Offer the shard to the one before it.
+	Consolidates bool `protobuf:"varint,165,opt,name=consolidates,proto3" json:"consolidates,omitempty"`
 	// That of an operator's transfer.
 	Fence         *tidemarkpb.Fence `protobuf:"bytes,40,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3248,6 +3268,13 @@ func (x *ShardOrder) GetLeaderNodeId() uint32 {
 func (x *ShardOrder) GetCancelMove() bool {
 	if x != nil {
 		return x.CancelMove
+	}
+	return false
+}
+
+func (x *ShardOrder) GetConsolidates() bool {
+	if x != nil {
+		return x.Consolidates
 	}
 	return false
 }
@@ -3769,7 +3796,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0fVerifiedReplica\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xab\x01\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xff\x01\n" +
 	"\n" +
 	"ShardUsage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x14\n" +
@@ -3777,7 +3804,9 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\frequest_rate\x18\x03 \x01(\x02R\vrequestRate\x12\x1d\n" +
 	"\n" +
 	"is_merging\x18< \x01(\bR\tisMerging\x12*\n" +
-	"\x11is_manually_split\x18= \x01(\bR\x0fisManuallySplit\"\xb5\x01\n" +
+	"\x11is_manually_split\x18= \x01(\bR\x0fisManuallySplit\x12)\n" +
+	"\x10has_legacy_bound\x18\xa5\x01 \x01(\bR\x0ehasLegacyBound\x12'\n" +
+	"\x0fis_merge_target\x18\xa6\x01 \x01(\bR\risMergeTarget\"\xb5\x01\n" +
 	"\n" +
 	"LeaderHint\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
@@ -3922,7 +3951,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"isRepeated\x12#\n" +
 	"\ris_superseded\x18* \x01(\bR\fisSuperseded\x12*\n" +
 	"\x06routes\x18\n" +
-	" \x03(\v2\x12.tidemark.v1.RouteR\x06routesJ\x04\b2\x103\"\x9e\x02\n" +
+	" \x03(\v2\x12.tidemark.v1.RouteR\x06routesJ\x04\b2\x103\"\xc3\x02\n" +
 	"\n" +
 	"ShardOrder\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1e\n" +
@@ -3936,7 +3965,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"split_keys\x18\x05 \x03(\fR\tsplitKeys\x12$\n" +
 	"\x0eleader_node_id\x18\x06 \x01(\rR\fleaderNodeId\x12\x1f\n" +
 	"\vcancel_move\x18\b \x01(\bR\n" +
-	"cancelMove\x12(\n" +
+	"cancelMove\x12#\n" +
+	"\fconsolidates\x18\xa5\x01 \x01(\bR\fconsolidates\x12(\n" +
 	"\x05fence\x18( \x01(\v2\x12.tidemark.v1.FenceR\x05fenceJ\x04\b\a\x10\b\"\x85\x01\n" +
 	"\x0fLeadershipOffer\x127\n" +
 	"\x06source\x18\x01 \x01(\v2\x1f.tidemark.directory.v1.PeerLoadR\x06source\x129\n" +

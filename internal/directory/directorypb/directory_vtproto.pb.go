@@ -1623,6 +1623,30 @@ func (m *ShardUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsMergeTarget {
+		i--
+		if m.IsMergeTarget {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.HasLegacyBound {
+		i--
+		if m.HasLegacyBound {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.IsManuallySplit {
 		i--
 		if m.IsManuallySplit {
@@ -3243,6 +3267,18 @@ func (m *ShardOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Consolidates {
+		i--
+		if m.Consolidates {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Fence != nil {
 		if vtmsg, ok := interface{}(m.Fence).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -4374,6 +4410,12 @@ func (m *ShardUsage) SizeVT() (n int) {
 	if m.IsManuallySplit {
 		n += 3
 	}
+	if m.HasLegacyBound {
+		n += 3
+	}
+	if m.IsMergeTarget {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5026,6 +5068,9 @@ func (m *ShardOrder) SizeVT() (n int) {
 			l = proto.Size(m.Fence)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Consolidates {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8884,6 +8929,46 @@ func (m *ShardUsage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsManuallySplit = bool(v != 0)
+		case 165:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLegacyBound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLegacyBound = bool(v != 0)
+		case 166:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMergeTarget", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMergeTarget = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12670,6 +12755,26 @@ func (m *ShardOrder) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 165:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Consolidates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Consolidates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17356,6 +17461,46 @@ func (m *ShardUsage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsManuallySplit = bool(v != 0)
+		case 165:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLegacyBound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLegacyBound = bool(v != 0)
+		case 166:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMergeTarget", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMergeTarget = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21152,6 +21297,26 @@ func (m *ShardOrder) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 165:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Consolidates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Consolidates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,7 +33,7 @@ func newFleetService(process *simenv.Process) *Service {
 	transport := process.NewTransport(1, "", clock)
 	service := newService(Options{
 		Loop: process, Executor: process, Clock: clock, Store: routeStore{}, Logger: slog.New(slog.DiscardHandler),
-		RepairDelay: 5 * time.Minute, FanOut: 8, MaxPageCost: 2048, Stats: &Stats{},
+		RepairDelay: 5 * time.Minute, FanOut: 8, MaxPageCost: 2048, Stats: &Stats{}, GetSplitBytes: func() uint64 { return 1 << 30 },
 		PublishAddress: func(node *directorypb.NodeRecord) { transport.SetAddress(identity.NodeID(node.Id), node.Address) },
 	}, 1)
 	service.id = 1

@@ -35,4 +35,5 @@ func (service *Service) forgetShard(id identity.ShardID) {
 	service.hints.Remove(id)
 	delete(service.usages, id)
 	delete(service.mover.moves, id)
+	delete(service.mover.mergeAttempts, id)
 }

@@ -58,7 +58,8 @@ type mover struct {
 	pins     map[identity.ShardID]time.Duration
 	preSplit *preSplitJob
 	// fullTimes holds since when each node has reported a full disk.
-	fullTimes map[identity.NodeID]time.Duration
+	fullTimes     map[identity.NodeID]time.Duration
+	mergeAttempts mergeAttempts
 
 	isPlanning   bool
 	nextPlanTime time.Duration
@@ -71,7 +72,7 @@ func newMover(service *Service) *mover {
 	return &mover{
 		Service: service, moves: map[identity.ShardID]placement.Copyset{}, orders: map[identity.ShardID]sentOrder{},
 		pins: map[identity.ShardID]time.Duration{}, balancedTime: service.options.Loop.GetMonotonicTime(), history: placement.NewHistory(),
-		fullTimes: map[identity.NodeID]time.Duration{},
+		fullTimes: map[identity.NodeID]time.Duration{}, mergeAttempts: mergeAttempts{},
 	}
 }
 
@@ -140,7 +141,11 @@ func (mover *mover) startPlan(now time.Duration) {
 		Topology: mover.topology, Layout: mover.layout, Shards: make([]placement.Shard, 0, mover.catalog.CountShards()),
 		CanBalance: !mover.options.DisableBalancing && now-mover.balancedTime >= balanceDelay,
 	}
+	if !mover.options.DisableBalancing {
+		input.SplitBytes = mover.options.GetSplitBytes()
+	}
 	mover.isPlanning = true
+	isUnreportedTarget := mover.mergeAttempts.listUnreportedTargets(now)
 	mover.visitShardsInSteps(func(descriptor *pb.ShardDescriptor) {
 		shardID := descriptor.GetShardID()
 		usage := mover.usages[shardID]
@@ -148,7 +153,9 @@ func (mover *mover) startPlan(now time.Duration) {
 		input.Shards = append(input.Shards, placement.Shard{
 			Descriptor: descriptor, Leader: mover.getLeader(shardID), Bytes: usage.GetBytes(),
 			RequestRate: float64(usage.GetRequestRate()), IsUnmeasured: usage == nil, Target: mover.moves[shardID], IsPinned: isPinned,
+			IsMergeTarget: usage.GetIsMergeTarget() || isUnreportedTarget[shardID],
 		})
+		mover.mergeAttempts.describeSource(&input.Shards[len(input.Shards)-1], usage, now)
 	}, func() { mover.submitPlan(input, sequence) })
 }
 
@@ -193,6 +200,9 @@ func (mover *mover) applyPlan(plan placement.Plan) {
 	}
 	for _, split := range plan.Splits {
 		mover.sendOrder(split.Descriptor, &directorypb.ShardOrder{SplitKeys: split.Keys})
+	}
+	for _, merge := range plan.Merges {
+		mover.orderMerge(merge, now)
 	}
 }
 

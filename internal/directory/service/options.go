@@ -53,6 +53,8 @@ type Options struct {
 	// Stats is shared by the node's successive services.
 	Stats *Stats
 
+	// GetSplitBytes returns the size above which a shard splits.
+	GetSplitBytes func() uint64
 	// GetSeed returns the location of the directory shard, and SendSeed sends one to node.
 	GetSeed  func() *directorypb.Seed
 	SendSeed func(node identity.NodeID, seed *directorypb.Seed)

@@ -30,6 +30,7 @@ const (
 	Reason_REASON_COMMAND         Reason = 1
 	Reason_REASON_SIZE            Reason = 2
 	Reason_REASON_PURGED_BOUNDARY Reason = 3
+	Reason_REASON_CONSOLIDATION   Reason = 4
 )
 
 // Enum value maps for Reason.
@@ -39,12 +40,14 @@ var (
 		1: "REASON_COMMAND",
 		2: "REASON_SIZE",
 		3: "REASON_PURGED_BOUNDARY",
+		4: "REASON_CONSOLIDATION",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
 		"REASON_COMMAND":         1,
 		"REASON_SIZE":            2,
 		"REASON_PURGED_BOUNDARY": 3,
+		"REASON_CONSOLIDATION":   4,
 	}
 )
 
@@ -711,12 +714,13 @@ const file_internal_merge_mergepb_merge_proto_rawDesc = "" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12(\n" +
 	"\x05route\x18\x02 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x120\n" +
 	"\x04step\x18\x03 \x01(\v2\x1c.tidemark.shard.v1.MergeStepR\x04step\x121\n" +
-	"\x06cursor\x18\x04 \x01(\v2\x19.tidemark.merge.v1.CursorR\x06cursor*a\n" +
+	"\x06cursor\x18\x04 \x01(\v2\x19.tidemark.merge.v1.CursorR\x06cursor*{\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_COMMAND\x10\x01\x12\x0f\n" +
 	"\vREASON_SIZE\x10\x02\x12\x1a\n" +
-	"\x16REASON_PURGED_BOUNDARY\x10\x03B4Z2github.com/wilvane/tidemark/internal/merge/mergepbb\x06proto3"
+	"\x16REASON_PURGED_BOUNDARY\x10\x03\x12\x18\n" +
+	"\x14REASON_CONSOLIDATION\x10\x04B4Z2github.com/wilvane/tidemark/internal/merge/mergepbb\x06proto3"
 
 var (
 	file_internal_merge_mergepb_merge_proto_rawDescOnce sync.Once
