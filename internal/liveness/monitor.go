@@ -200,6 +200,13 @@ func (monitor *Monitor) IsOneWay(node identity.NodeID) bool {
 	return state != nil && !state.isLive && monitor.getActiveTime()-state.heardAt < Timeout
 }
 
+// IsHeard reports whether node has sent a heartbeat on an open connection within the longest tolerated stall. A starved node
+// is heard although it is often down.
+func (monitor *Monitor) IsHeard(node identity.NodeID) bool {
+	state := monitor.peers[node]
+	return state != nil && state.hasEcho && monitor.getActiveTime()-state.heardAt < maxStall
+}
+
 // IsWatched reports whether a failure of node would be detected. It holds for the own node.
 func (monitor *Monitor) IsWatched(node identity.NodeID) bool {
 	return node == monitor.options.NodeID || monitor.peers[node] != nil

@@ -300,7 +300,7 @@ func (leadership *leadership) tickLeader(now time.Duration) {
 // tickQuorum advances the timeout that ends a transfer or the term, while the shard makes no progress.
 func (leadership *leadership) tickQuorum(now time.Duration) {
 	replica := leadership.replica
-	interval := replica.election.getStallAllowance() / quorumCheckTicks
+	interval := max(replica.election.getStallAllowance(), replica.rejoin.getSlowVoterAllowance()) / quorumCheckTicks
 	switch {
 	case replica.raft.GetTransferTarget() != 0 || !leadership.hasQuorumOf(func(follower *follower) bool { return follower.liveTime == now }):
 	case now-leadership.commitTime < heartbeatDelay && !leadership.confirmation.isOverdue(now, heartbeatDelay):

@@ -13,14 +13,11 @@ import (
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
-// probeInterval is the period at which a replica that is not Current asks its peers for their status.
-const probeInterval = 150 * time.Millisecond
-
 // rejoinDriver is the rejoin protocol's machine, and the timers and addresses that drive it.
 type rejoinDriver struct {
 	replica *Replica
 	rejoin.Machine
-	nextProbeTime time.Duration
+	probes probePacer
 	// nextRecoveryTime leaves a recovery election time to finish before this replica starts another. It still applies once
 	// the replica is Current, because its peers may nominate it from probe replies that precede the victory.
 	// Each tick extends it to the current timeout from recoveryStartTime: the first slow sync may be the election's own.
@@ -96,11 +93,12 @@ func (driver *rejoinDriver) storeChangedRecord() {
 
 func (driver *rejoinDriver) startRejoin(machine rejoin.Machine) {
 	now := driver.replica.host.Loop.GetMonotonicTime()
-	*driver = rejoinDriver{replica: driver.replica, Machine: machine}
+	*driver = rejoinDriver{replica: driver.replica, Machine: machine, probes: probePacer{startTime: now - probeInterval}}
 	// A snapshot can hold a Rejoin that the incarnation has not seen.
 	driver.checkRejoin(rejoin.FindRejoin(driver.replica.state.Rejoins, driver.replica.id), 0)
 	driver.storeChangedRecord()
 	driver.tickRejoin(now)
+	driver.probes.extraTimeout = 0 // The first round has only begun.
 }
 
 func (driver *rejoinDriver) tickRejoin(now time.Duration) {
@@ -112,9 +110,10 @@ func (driver *rejoinDriver) tickRejoin(now time.Duration) {
 	if now < driver.nextRecoveryTime {
 		driver.extendRecovery()
 	}
-	if now >= driver.nextProbeTime {
-		driver.nextProbeTime = now + probeInterval
+	if maxTimeout := driver.getMaxProbeTimeout(); driver.probes.isRoundOver(now, maxTimeout) {
+		driver.probes.finishRound(now, maxTimeout)
 		driver.stepRejoin(rejoin.ProbeTimer{})
+		driver.probes.hasNominated = false
 	}
 }
 

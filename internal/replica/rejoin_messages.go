@@ -47,6 +47,10 @@ func (driver *rejoinDriver) sendRejoinMessage(to identity.ReplicaID, event rejoi
 		})
 		replica.leadership.sendHeartbeat(to)
 	case rejoin.Nomination:
+		if driver.probes.hasNominated {
+			return
+		}
+		driver.probes.hasNominated = true
 		replica.sendMessage(to, &Message{Kind: KindNomination, Term: event.HighestTerm, Payload: rejoin.EncodeParticipants(event.Participants)})
 	}
 }

@@ -14,7 +14,7 @@ const recoveryElectionTimeout = time.Second
 func (driver *rejoinDriver) startRecoveryTimers() {
 	replica := driver.replica
 	now := replica.host.Loop.GetMonotonicTime()
-	driver.nextProbeTime = now + probeInterval
+	driver.probes.startTime = now
 	replica.election.recoveryCount++
 	driver.postponeRecovery()
 	replica.election.cancelCampaign()
@@ -36,8 +36,8 @@ func (driver *rejoinDriver) extendRecovery() {
 func (driver *rejoinDriver) canStartRecovery() bool {
 	replica := driver.replica
 	indexes := replica.descriptorChangeIndexes
-	return replica.host.Loop.GetMonotonicTime() >= driver.nextRecoveryTime &&
-		(len(indexes) == 0 || indexes[0] > replica.raft.GetCommitIndex())
+	isTimedOut := driver.nextRecoveryTime == 0 || replica.host.Loop.GetMonotonicTime() >= driver.nextRecoveryTime+driver.getSlowVoterAllowance()
+	return isTimedOut && (len(indexes) == 0 || indexes[0] > replica.raft.GetCommitIndex())
 }
 
 func (driver *rejoinDriver) startRecoveryCampaign(term uint64) {

@@ -113,6 +113,41 @@ func TestStarvedNodesElectALeaderAfterPowerLoss(t *testing.T) {
 	}
 }
 
+// The one shard stands for the hundreds of a starved node, so each of its messages takes that node messageTime.
+func TestVoterWithALongQueueCompletesARecoveryElection(t *testing.T) {
+	for _, messageTime := range []time.Duration{30 * time.Millisecond, 50 * time.Millisecond, 70 * time.Millisecond} {
+		for starvedID := identity.NodeID(1); starvedID <= 5; starvedID++ {
+			t.Run(fmt.Sprint(messageTime, " on node ", starvedID), func(t *testing.T) {
+				cluster := startTestCluster(t, 5)
+				for _, node := range cluster.nodes {
+					node.cutPower()
+					cluster.startNode(node)
+				}
+				cluster.chargeMessages(cluster.nodes[starvedID-1], messageTime)
+				cluster.writeWithRetries(cluster.makePut("key", "value"), 200*messageTime)
+			})
+		}
+	}
+}
+
+// chargeMessages makes the node's loop alternate between a millisecond of work and messageTime for each replica message that it has received.
+func (cluster *testCluster) chargeMessages(node *testNode, messageTime time.Duration) {
+	var owedTime time.Duration
+	cluster.world.SetFilter(func(_, to identity.NodeID, channel transport.Channel, _ []byte) bool {
+		if to == node.id && channel == transport.ChannelReplica {
+			owedTime += messageTime
+		}
+		return true
+	})
+	var pay func()
+	pay = func() {
+		cluster.stall(node, owedTime)
+		cluster.world.Schedule(owedTime+time.Millisecond, pay)
+		owedTime = 0
+	}
+	pay()
+}
+
 func TestSlowFollowerHasBoundedLagAndConverges(t *testing.T) {
 	for _, class := range []env.TaskClass{env.TaskApply, env.TaskLog} {
 		t.Run(fmt.Sprint("task class ", class), func(t *testing.T) {

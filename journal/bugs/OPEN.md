@@ -78,7 +78,6 @@ The groups are ordered worst first. Each bug's link gives the cause and a test t
 | The writer runs, and each request of the restoring cluster to the repository takes about 2 s or more | `--take-over --fence-running-writer` does not finish, although [its load of the ledger does](slow-reader-never-loads-ledger.md) | Stop the writer first | [open](slow-take-over-never-fences.md) |
 | A follower is too slow for its shard's load | Its catch-up does not finish, so purges neither free nor erase its rows | Add a node, or lower the load or `--split-size` | [partly fixed](snapshot-needs-disk-space.md) |
 | Two full disks of a shard have no space for its new rows, and then a third node fails | The shard stops, including its latest reads | Free space on one of those disks, or bring the third node back | [partly fixed](spent-followers-block-failover.md) |
-| All machines reboot, and one with thousands of replicas lacks CPU time | Its shards repeat their recovery elections for minutes | Give that machine CPU time, or stop it and run `tidemark recover` | [open](starved-voter-delays-reboot.md) |
 | A user gets its role after other tenants have filled the holds, or over about 600 users may create holds and some fill them | That user's holds and exports are refused | Release holds, or create the hold as an administrator | [partly fixed](tenants-fill-holds.md) |
 | Any shard lacks a quorum | Imports with a job older than `--history`, or without an as-of time, time out in healthy shards too | Repeat the import once that shard serves | [open](unrelated-shard-blocks-import.md) |
 

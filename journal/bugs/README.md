@@ -702,7 +702,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A large batch of timestamp keys stops its shard while batches of adds run beside it](stamped-batch-stalls-shard.md) | fixed |
 | [A batch with a timestamp key fails as sealed although its key is not, if it crosses shards](stamped-put-refused-as-sealed.md) | fixed |
 | [A node cannot start on a disk without a free byte](start-needs-free-space.md) | fixed |
-| [One starved machine keeps its shards down after a reboot of all](starved-voter-delays-reboot.md) | open |
+| [One starved machine kept its shards down after a reboot of all](starved-voter-delays-reboot.md) | fixed |
 | [`status` says `AVAILABLE` while a restore keeps every shard closed](status-available-while-closed.md) | fixed |
 | [Status left the directory out of its verdict](status-ignores-directory.md) | fixed |
 | [`status --check` passes while a shard of receipts has no quorum](status-ignores-system-shard.md) | fixed |

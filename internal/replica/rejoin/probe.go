@@ -1,8 +1,10 @@
 package rejoin
 
 import (
+	"iter"
 	"slices"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
@@ -22,6 +24,25 @@ func (machine *Machine) makeStatus(view *View) Status {
 		IsCurrent: machine.isCurrent, IsLeader: view.Leader == machine.id, HasLostData: view.HasLostData,
 		Term: view.Term, LastEntry: view.LastEntry, LoggedDescriptor: view.LoggedDescriptor, LoggedRejoins: view.LoggedRejoins,
 		Generation: view.Generation,
+	}
+}
+
+// ListAwaitedVoters yields the voters that have not replied since the last ProbeTimer. It yields none if a leader or a quorum
+// of intact voters has, because only a recovery election needs them all.
+func (machine *Machine) ListAwaitedVoters(voters *pb.ShardDescriptor) iter.Seq[identity.ReplicaID] {
+	return func(yield func(identity.ReplicaID) bool) {
+		if slices.ContainsFunc(machine.statuses, func(status Status) bool { return status.IsLeader }) ||
+			voters.HasQuorum(func(id identity.ReplicaID) bool {
+				status := findStatus(machine.statuses, id)
+				return id == machine.id && machine.record.IsIntact || status != nil && status.Record.IsIntact
+			}) {
+			return
+		}
+		for _, member := range voters.Replicas {
+			if id := member.GetReplicaID(); member.IsVoter() && id != machine.id && findStatus(machine.statuses, id) == nil && !yield(id) {
+				return
+			}
+		}
 	}
 }
 
