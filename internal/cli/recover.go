@@ -134,9 +134,9 @@ func (app *app) runOperator(ctx context.Context, use func(*recovery.Operator) er
 			ctx, cancel = app.newRequestContext(operatorContext)
 			defer cancel()
 		}
-		report, err := recoverypb.NewRecoveryClient(channel).Step(ctx, request, grpc.MaxCallRecvMsgSize(maxAdminResponseBytes))
+		report, err := recoverypb.NewRecoveryClient(channel).Step(ctx, sharedParts.AddKnownDigests(request), grpc.MaxCallRecvMsgSize(maxAdminResponseBytes))
 		if err == nil {
-			sharedParts.ShareParts(report)
+			err = sharedParts.ShareParts(report)
 		}
 		return report, err
 	}

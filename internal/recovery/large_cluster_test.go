@@ -2,7 +2,9 @@ package recovery
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,7 +55,7 @@ func TestReportsShareOnlyEqualParts(t *testing.T) {
 	}
 	reports[4].Routes[3].Generation--
 	for _, report := range reports {
-		parts.ShareParts(report)
+		require.NoError(t, parts.ShareParts(report))
 	}
 	require.Same(t, reports[0].Plan, reports[4].Plan)
 	require.Same(t, reports[0].Routes[2], reports[4].Routes[2])
@@ -61,6 +63,74 @@ func TestReportsShareOnlyEqualParts(t *testing.T) {
 	actual, err := MakePlan(reports, 2)
 	require.NoError(t, err)
 	require.True(t, proto.Equal(expected, actual))
+}
+
+// callNode returns what the command gets from a node with report, and the bytes of the request and the answer.
+func callNode(t *testing.T, parts *SharedParts, report *Report) (_ *Report, byteCount int) {
+	request, answer := parts.AddKnownDigests(new(Request)), proto.CloneOf(report)
+	ShortenReport(answer, request)
+	byteCount = request.SizeVT() + answer.SizeVT()
+	require.NoError(t, parts.ShareParts(answer))
+	return answer, byteCount
+}
+
+func TestSurveyFetchesEachRouteAndPlanOnce(t *testing.T) {
+	measureBytesPerNode := func(nodeCount int) int {
+		reports := makeLargeReports(nodeCount, 100*nodeCount)
+		previousPlan, err := MakePlan(reports, 1)
+		require.NoError(t, err)
+		// Only one node has the newest descriptor of this shard.
+		reports[7].Routes = slices.Clone(reports[7].Routes)
+		reports[7].Routes[300] = proto.CloneOf(reports[7].Routes[300])
+		reports[7].Routes[300].Replicas[0].Id = uint64(identity.MakeReplicaID(6, 5000))
+		expected, err := MakePlan(reports, 2)
+		require.NoError(t, err)
+		require.EqualValues(t, 5001, expected.NextNodeId)
+
+		parts, totalBytes := new(SharedParts), 0
+		for index, report := range reports {
+			report.Plan = previousPlan
+			var byteCount int
+			reports[index], byteCount = callNode(t, parts, report)
+			totalBytes += byteCount
+			require.Same(t, reports[0].Plan, reports[index].Plan)
+		}
+		actual, err := MakePlan(reports, 2)
+		require.NoError(t, err)
+		require.True(t, proto.Equal(expected, actual))
+		return totalBytes / nodeCount
+	}
+	require.Less(t, measureBytesPerNode(100), measureBytesPerNode(10)*11/10)
+}
+
+func TestOmittedPartWithAnUnknownDigestIsRefused(t *testing.T) {
+	require.ErrorContains(t, new(SharedParts).ShareParts(&Report{PlanDigest: []byte{1}}), "unknown digest")
+	require.ErrorContains(t, new(SharedParts).ShareParts(&Report{RouteGroups: []*recoverypb.RouteGroup{{Digest: []byte{1}}}}), "unknown digest")
+	require.ErrorContains(t, UnpackPlan(&Request{PackedPlan: []byte("no frame")}), "packed_plan")
+}
+
+func TestPlanIsDeliveredInOrderOnlyUntilTheDirectoryHasAQuorum(t *testing.T) {
+	reports := makeLargeReports(100, 10_000)
+	for _, report := range reports {
+		report.FreezeToken, report.Address, report.AcceptsPackedPlan = 1, fmt.Sprint(report.NodeId), true
+	}
+	plan, err := MakePlan(reports, 2)
+	require.NoError(t, err)
+	var addressCounts []int
+	operator := &Operator{SendRequest: func(addresses []string, request *Request) (answers []*Report) {
+		addressCounts = append(addressCounts, len(addresses))
+		received := proto.CloneOf(request)
+		require.Less(t, received.SizeVT(), plan.SizeVT()/4)
+		require.NoError(t, UnpackPlan(received))
+		require.True(t, proto.Equal(plan, received.Plan))
+		for _, address := range addresses {
+			index := slices.IndexFunc(reports, func(report *Report) bool { return report.Address == address })
+			answers = append(answers, &Report{NodeId: reports[index].NodeId, ClusterIds: []uint64{1, 2}})
+		}
+		return answers
+	}}
+	require.NoError(t, operator.deliverPlan(plan, reports))
+	require.Equal(t, []int{1, 1, 1, 97}, addressCounts)
 }
 
 func BenchmarkPlanOfALargeCluster(b *testing.B) {

@@ -251,21 +251,33 @@ func newInterferenceError(report *Report) error {
 	return fmt.Errorf("another run of the command has changed node %d, which is now in cluster %d", report.NodeId, report.GetClusterID())
 }
 
-// deliverPlan visits the waiting members in the order of their IDs, and stops at the first that does not accept.
-// Of two concurrent plans, the one that wins their lowest common member therefore gets all of its members.
+// deliverPlan visits the waiting members in the order of their IDs, and stops at the first that does not accept. Of two concurrent
+// plans, the one that wins their lowest common member therefore gets all of its members. Both need a quorum of the directory,
+// so once one has that, the other cannot pass it, and the remaining members get the plan together.
 func (operator *Operator) deliverPlan(plan *Plan, reports []*Report) error {
-	for _, member := range plan.Members {
-		index := slices.IndexFunc(reports, func(report *Report) bool { return report.NodeId == member.NodeId && isWaitingFor(report, plan) })
-		if index < 0 {
-			continue
+	waiting := slices.DeleteFunc(slices.Clone(reports), func(report *Report) bool { return !isWaitingFor(report, plan) })
+	slices.SortFunc(waiting, func(left, right *Report) int { return cmp.Compare(left.NodeId, right.NodeId) })
+	request, hasPlan := newPlanRequest(plan, waiting), map[identity.NodeID]bool{}
+	for _, report := range reports {
+		if report.GetClusterID() == plan.SuccessorId {
+			hasPlan[identity.NodeID(report.NodeId)] = true
 		}
-		address := reports[index].Address
-		switch report := operator.SendRequest([]string{address}, &Request{ClusterId: plan.PredecessorId, Plan: plan})[0]; {
-		case report == nil:
-			return fmt.Errorf("node %d at %s no longer answers", member.NodeId, address)
-		case !slices.Contains(report.ClusterIds, plan.SuccessorId):
-			return newInterferenceError(report)
+	}
+	for len(waiting) > 0 {
+		next := waiting[:1]
+		if plan.Shards[0].Shard.HasQuorum(func(id identity.ReplicaID) bool { return hasPlan[id.GetNode()] }) {
+			next = waiting
 		}
+		for index, report := range operator.SendRequest(listAddresses(next), request) {
+			switch {
+			case report == nil:
+				return fmt.Errorf("node %d at %s no longer answers", next[index].NodeId, next[index].Address)
+			case !slices.Contains(report.ClusterIds, plan.SuccessorId):
+				return newInterferenceError(report)
+			}
+			hasPlan[identity.NodeID(report.NodeId)] = true
+		}
+		waiting = waiting[len(next):]
 	}
 	return nil
 }

@@ -47,8 +47,7 @@ func MakePlan(reports []*Report, successorID uint64, destroyedIDs ...identity.No
 	reports = slices.SortedFunc(slices.Values(reports), func(left, right *Report) int { return cmp.Compare(left.NodeId, right.NodeId) })
 	plan := &Plan{SuccessorId: successorID}
 	var logs []*Log
-	var known []*pb.ShardDescriptor
-	isKnown := map[*pb.ShardDescriptor]bool{} // See SharedParts.
+	known := listRoutes(reports)
 	for _, report := range reports {
 		// A node reports FirstClusterVersion or zero after an earlier recovery, and this release at least the baseline's.
 		if actual := report.ClusterVersion; actual > version.FirstClusterVersion && actual < version.BaselineClusterVersion {
@@ -63,11 +62,6 @@ func MakePlan(reports []*Report, successorID uint64, destroyedIDs ...identity.No
 			&recoverypb.Member{NodeId: report.NodeId, FreezeToken: report.FreezeToken, Address: report.Address, HasLostData: report.HasLostData})
 		plan.NextNodeId, plan.NextShardId = max(plan.NextNodeId, report.NextNodeId, report.NodeId+1), max(plan.NextShardId, report.NextShardId)
 		logs = append(logs, report.Logs...)
-		for _, descriptor := range report.Routes {
-			if !isKnown[descriptor] {
-				known, isKnown[descriptor] = append(known, descriptor), true
-			}
-		}
 	}
 	for _, log := range logs {
 		plan.StartTimestamp = max(plan.StartTimestamp, log.Contents.GetHighestTimestamp()+1)

@@ -128,16 +128,33 @@ func (cluster *cluster) newOperator(machines []*machine, wait func(time.Duration
 	for _, machine := range machines {
 		operator.Endpoints = append(operator.Endpoints, machine.getAddress())
 	}
+	var parts recovery.SharedParts
 	operator.SendRequest = func(addresses []string, request *recovery.Request) []*recovery.Report {
 		reports := make([]*recovery.Report, len(addresses))
 		for offset, address := range addresses {
 			if index := slices.Index(operator.Endpoints, address); index >= 0 && wait(drawDuration(cluster.random, time.Microsecond, recoveryCallDelay)) {
-				reports[offset] = machines[index].handleRecoveryRequest(request)
+				reports[offset] = machines[index].callRecoveryService(&parts, request)
 			}
 		}
 		return reports
 	}
 	return operator
+}
+
+// callRecoveryService shortens the messages as the command and a server do.
+func (machine *machine) callRecoveryService(parts *recovery.SharedParts, request *recovery.Request) *recovery.Report {
+	request = parts.AddKnownDigests(request)
+	if err := recovery.UnpackPlan(request); err != nil {
+		panic(err)
+	}
+	report := proto.CloneOf(machine.handleRecoveryRequest(request))
+	if report != nil {
+		recovery.ShortenReport(report, request)
+		if err := parts.ShareParts(report); err != nil {
+			panic(err)
+		}
+	}
+	return report
 }
 
 // allowRecovery repeats `tidemark recover` until the run ends. It loses nothing once every machine is reachable,

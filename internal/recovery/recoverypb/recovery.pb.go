@@ -36,8 +36,13 @@ type Request struct {
 	MaxClusterVersion uint32 `protobuf:"varint,6,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// Only read the highest timestamp in this repository.
 	BackupAttachment []byte `protobuf:"bytes,30,opt,name=backup_attachment,json=backupAttachment,proto3" json:"backup_attachment,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sender reads Report.route_groups and Report.plan_digest, and has the parts with known_digests.
+	AcceptsDigests bool     `protobuf:"varint,7,opt,name=accepts_digests,json=acceptsDigests,proto3" json:"accepts_digests,omitempty"`
+	KnownDigests   [][]byte `protobuf:"bytes,8,rep,name=known_digests,json=knownDigests,proto3" json:"known_digests,omitempty"`
+	// Replaces plan, for a node that has reported accepts_packed_plan. It is the encoded plan, compressed by Zstandard.
+	PackedPlan    []byte `protobuf:"bytes,9,opt,name=packed_plan,json=packedPlan,proto3" json:"packed_plan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -119,6 +124,82 @@ func (x *Request) GetBackupAttachment() []byte {
 	return nil
 }
 
+func (x *Request) GetAcceptsDigests() bool {
+	if x != nil {
+		return x.AcceptsDigests
+	}
+	return false
+}
+
+func (x *Request) GetKnownDigests() [][]byte {
+	if x != nil {
+		return x.KnownDigests
+	}
+	return nil
+}
+
+func (x *Request) GetPackedPlan() []byte {
+	if x != nil {
+		return x.PackedPlan
+	}
+	return nil
+}
+
+// RouteGroup has a node's routes of the shards with adjacent IDs. Most nodes have the same.
+type RouteGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 of the encoded group without it.
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Omitted if the request has digest.
+	Routes        []*tidemarkpb.ShardDescriptor `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteGroup) Reset() {
+	*x = RouteGroup{}
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteGroup) ProtoMessage() {}
+
+func (x *RouteGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteGroup.ProtoReflect.Descriptor instead.
+func (*RouteGroup) Descriptor() ([]byte, []int) {
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RouteGroup) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *RouteGroup) GetRoutes() []*tidemarkpb.ShardDescriptor {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
 // Run is one execution of "tidemark recover" that freezes nodes.
 type Run struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -131,7 +212,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[1]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -143,7 +224,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[1]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -156,7 +237,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{1}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Run) GetSuccessorId() uint64 {
@@ -184,7 +265,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[2]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +277,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[2]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +290,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -263,13 +344,18 @@ type Report struct {
 	Roles *SettingCopy `protobuf:"bytes,35,opt,name=roles,proto3" json:"roles,omitempty"`
 	// That of the node's copy of the directory, and from release 0.14.0 at least 6. Zero from a release before 0.11.0.
 	ClusterVersion uint32 `protobuf:"varint,36,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// These replace routes if the request accepts digests.
+	RouteGroups []*RouteGroup `protobuf:"bytes,14,rep,name=route_groups,json=routeGroups,proto3" json:"route_groups,omitempty"`
+	// The SHA-256 of the encoded plan, which is omitted if the request has that.
+	PlanDigest        []byte `protobuf:"bytes,15,opt,name=plan_digest,json=planDigest,proto3" json:"plan_digest,omitempty"`
+	AcceptsPackedPlan bool   `protobuf:"varint,16,opt,name=accepts_packed_plan,json=acceptsPackedPlan,proto3" json:"accepts_packed_plan,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[3]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +367,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[3]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +380,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Report) GetNodeId() uint32 {
@@ -437,6 +523,27 @@ func (x *Report) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Report) GetRouteGroups() []*RouteGroup {
+	if x != nil {
+		return x.RouteGroups
+	}
+	return nil
+}
+
+func (x *Report) GetPlanDigest() []byte {
+	if x != nil {
+		return x.PlanDigest
+	}
+	return nil
+}
+
+func (x *Report) GetAcceptsPackedPlan() bool {
+	if x != nil {
+		return x.AcceptsPackedPlan
+	}
+	return false
+}
+
 // SettingCopy is a committed value of one of the directory's settings.
 type SettingCopy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -448,7 +555,7 @@ type SettingCopy struct {
 
 func (x *SettingCopy) Reset() {
 	*x = SettingCopy{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +567,7 @@ func (x *SettingCopy) String() string {
 func (*SettingCopy) ProtoMessage() {}
 
 func (x *SettingCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +580,7 @@ func (x *SettingCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingCopy.ProtoReflect.Descriptor instead.
 func (*SettingCopy) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SettingCopy) GetValue() []byte {
@@ -513,7 +620,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +632,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +645,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Log) GetShardId() uint64 {
@@ -616,7 +723,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +735,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +748,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Change) GetIndex() uint64 {
@@ -694,7 +801,7 @@ type Contents struct {
 
 func (x *Contents) Reset() {
 	*x = Contents{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +813,7 @@ func (x *Contents) String() string {
 func (*Contents) ProtoMessage() {}
 
 func (x *Contents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +826,7 @@ func (x *Contents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contents.ProtoReflect.Descriptor instead.
 func (*Contents) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{7}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Contents) GetHighestTimestamp() uint64 {
@@ -825,7 +932,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +944,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +957,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Plan) GetPredecessorId() uint64 {
@@ -969,7 +1076,7 @@ type TrimmedPlan struct {
 
 func (x *TrimmedPlan) Reset() {
 	*x = TrimmedPlan{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1088,7 @@ func (x *TrimmedPlan) String() string {
 func (*TrimmedPlan) ProtoMessage() {}
 
 func (x *TrimmedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1101,7 @@ func (x *TrimmedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimmedPlan.ProtoReflect.Descriptor instead.
 func (*TrimmedPlan) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TrimmedPlan) GetGivenUp() []*GivenUpPurge {
@@ -1042,7 +1149,7 @@ type GivenUpPurge struct {
 
 func (x *GivenUpPurge) Reset() {
 	*x = GivenUpPurge{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1161,7 @@ func (x *GivenUpPurge) String() string {
 func (*GivenUpPurge) ProtoMessage() {}
 
 func (x *GivenUpPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1174,7 @@ func (x *GivenUpPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUpPurge.ProtoReflect.Descriptor instead.
 func (*GivenUpPurge) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GivenUpPurge) GetPurgeId() string {
@@ -1096,7 +1203,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1215,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1228,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Member) GetNodeId() uint32 {
@@ -1183,7 +1290,7 @@ type ShardPlan struct {
 
 func (x *ShardPlan) Reset() {
 	*x = ShardPlan{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1302,7 @@ func (x *ShardPlan) String() string {
 func (*ShardPlan) ProtoMessage() {}
 
 func (x *ShardPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1315,7 @@ func (x *ShardPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPlan.ProtoReflect.Descriptor instead.
 func (*ShardPlan) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{12}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardPlan) GetShard() *tidemarkpb.ShardDescriptor {
@@ -1312,7 +1419,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[13]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1431,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[13]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1444,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{13}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeState) GetPlans() []*Plan {
@@ -1372,7 +1479,7 @@ var File_internal_recovery_recoverypb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/recovery/recoverypb/recovery.proto\x12\x14tidemark.recovery.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\x96\x02\n" +
+	"+internal/recovery/recoverypb/recovery.proto\x12\x14tidemark.recovery.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\x85\x03\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
@@ -1381,13 +1488,21 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x04plan\x18\x04 \x01(\v2\x1a.tidemark.recovery.v1.PlanR\x04plan\x12+\n" +
 	"\x03run\x18\x05 \x01(\v2\x19.tidemark.recovery.v1.RunR\x03run\x12.\n" +
 	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\x12+\n" +
-	"\x11backup_attachment\x18\x1e \x01(\fR\x10backupAttachment\"L\n" +
+	"\x11backup_attachment\x18\x1e \x01(\fR\x10backupAttachment\x12'\n" +
+	"\x0faccepts_digests\x18\a \x01(\bR\x0eacceptsDigests\x12#\n" +
+	"\rknown_digests\x18\b \x03(\fR\fknownDigests\x12\x1f\n" +
+	"\vpacked_plan\x18\t \x01(\fR\n" +
+	"packedPlan\"Z\n" +
+	"\n" +
+	"RouteGroup\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x124\n" +
+	"\x06routes\x18\x02 \x03(\v2\x1c.tidemark.v1.ShardDescriptorR\x06routes\"L\n" +
 	"\x03Run\x12!\n" +
 	"\fsuccessor_id\x18\x01 \x01(\x06R\vsuccessorId\x12\"\n" +
 	"\rfirst_node_id\x18\x02 \x01(\rR\vfirstNodeId\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xaf\x06\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc5\a\n" +
 	"\x06Report\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
 	"\vcluster_ids\x18\x02 \x03(\x06R\n" +
@@ -1412,7 +1527,11 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\fbackup_error\x18! \x01(\tR\vbackupError\x12)\n" +
 	"\x10backup_reference\x18\" \x01(\fR\x0fbackupReference\x127\n" +
 	"\x05roles\x18# \x01(\v2!.tidemark.recovery.v1.SettingCopyR\x05roles\x12'\n" +
-	"\x0fcluster_version\x18$ \x01(\rR\x0eclusterVersion\"?\n" +
+	"\x0fcluster_version\x18$ \x01(\rR\x0eclusterVersion\x12C\n" +
+	"\froute_groups\x18\x0e \x03(\v2 .tidemark.recovery.v1.RouteGroupR\vrouteGroups\x12\x1f\n" +
+	"\vplan_digest\x18\x0f \x01(\fR\n" +
+	"planDigest\x12.\n" +
+	"\x13accepts_packed_plan\x18\x10 \x01(\bR\x11acceptsPackedPlan\"?\n" +
 	"\vSettingCopy\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x06R\bsequence\"\x87\x03\n" +
@@ -1513,65 +1632,68 @@ func file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_recovery_recoverypb_recovery_proto_rawDescData
 }
 
-var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: tidemark.recovery.v1.Request
-	(*Run)(nil),                        // 1: tidemark.recovery.v1.Run
-	(*Position)(nil),                   // 2: tidemark.recovery.v1.Position
-	(*Report)(nil),                     // 3: tidemark.recovery.v1.Report
-	(*SettingCopy)(nil),                // 4: tidemark.recovery.v1.SettingCopy
-	(*Log)(nil),                        // 5: tidemark.recovery.v1.Log
-	(*Change)(nil),                     // 6: tidemark.recovery.v1.Change
-	(*Contents)(nil),                   // 7: tidemark.recovery.v1.Contents
-	(*Plan)(nil),                       // 8: tidemark.recovery.v1.Plan
-	(*TrimmedPlan)(nil),                // 9: tidemark.recovery.v1.TrimmedPlan
-	(*GivenUpPurge)(nil),               // 10: tidemark.recovery.v1.GivenUpPurge
-	(*Member)(nil),                     // 11: tidemark.recovery.v1.Member
-	(*ShardPlan)(nil),                  // 12: tidemark.recovery.v1.ShardPlan
-	(*NodeState)(nil),                  // 13: tidemark.recovery.v1.NodeState
-	nil,                                // 14: tidemark.recovery.v1.Contents.HomeKeysEntry
-	(*tidemarkpb.NodeAddress)(nil),     // 15: tidemark.v1.NodeAddress
+	(*RouteGroup)(nil),                 // 1: tidemark.recovery.v1.RouteGroup
+	(*Run)(nil),                        // 2: tidemark.recovery.v1.Run
+	(*Position)(nil),                   // 3: tidemark.recovery.v1.Position
+	(*Report)(nil),                     // 4: tidemark.recovery.v1.Report
+	(*SettingCopy)(nil),                // 5: tidemark.recovery.v1.SettingCopy
+	(*Log)(nil),                        // 6: tidemark.recovery.v1.Log
+	(*Change)(nil),                     // 7: tidemark.recovery.v1.Change
+	(*Contents)(nil),                   // 8: tidemark.recovery.v1.Contents
+	(*Plan)(nil),                       // 9: tidemark.recovery.v1.Plan
+	(*TrimmedPlan)(nil),                // 10: tidemark.recovery.v1.TrimmedPlan
+	(*GivenUpPurge)(nil),               // 11: tidemark.recovery.v1.GivenUpPurge
+	(*Member)(nil),                     // 12: tidemark.recovery.v1.Member
+	(*ShardPlan)(nil),                  // 13: tidemark.recovery.v1.ShardPlan
+	(*NodeState)(nil),                  // 14: tidemark.recovery.v1.NodeState
+	nil,                                // 15: tidemark.recovery.v1.Contents.HomeKeysEntry
 	(*tidemarkpb.ShardDescriptor)(nil), // 16: tidemark.v1.ShardDescriptor
-	(*shardpb.Command)(nil),            // 17: tidemark.shard.v1.Command
-	(*shardpb.LogGap)(nil),             // 18: tidemark.shard.v1.LogGap
-	(*shardpb.Split)(nil),              // 19: tidemark.shard.v1.Split
+	(*tidemarkpb.NodeAddress)(nil),     // 17: tidemark.v1.NodeAddress
+	(*shardpb.Command)(nil),            // 18: tidemark.shard.v1.Command
+	(*shardpb.LogGap)(nil),             // 19: tidemark.shard.v1.LogGap
+	(*shardpb.Split)(nil),              // 20: tidemark.shard.v1.Split
 }
 var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
-	8,  // 0: tidemark.recovery.v1.Request.plan:type_name -> tidemark.recovery.v1.Plan
-	1,  // 1: tidemark.recovery.v1.Request.run:type_name -> tidemark.recovery.v1.Run
-	8,  // 2: tidemark.recovery.v1.Report.plan:type_name -> tidemark.recovery.v1.Plan
-	15, // 3: tidemark.recovery.v1.Report.peers:type_name -> tidemark.v1.NodeAddress
-	5,  // 4: tidemark.recovery.v1.Report.logs:type_name -> tidemark.recovery.v1.Log
-	16, // 5: tidemark.recovery.v1.Report.routes:type_name -> tidemark.v1.ShardDescriptor
-	1,  // 6: tidemark.recovery.v1.Report.runs:type_name -> tidemark.recovery.v1.Run
-	4,  // 7: tidemark.recovery.v1.Report.roles:type_name -> tidemark.recovery.v1.SettingCopy
-	16, // 8: tidemark.recovery.v1.Log.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 9: tidemark.recovery.v1.Log.term_starts:type_name -> tidemark.recovery.v1.Position
-	6,  // 10: tidemark.recovery.v1.Log.changes:type_name -> tidemark.recovery.v1.Change
-	7,  // 11: tidemark.recovery.v1.Log.contents:type_name -> tidemark.recovery.v1.Contents
-	17, // 12: tidemark.recovery.v1.Change.command:type_name -> tidemark.shard.v1.Command
-	7,  // 13: tidemark.recovery.v1.Change.contents:type_name -> tidemark.recovery.v1.Contents
-	18, // 14: tidemark.recovery.v1.Contents.log_gaps:type_name -> tidemark.shard.v1.LogGap
-	14, // 15: tidemark.recovery.v1.Contents.home_keys:type_name -> tidemark.recovery.v1.Contents.HomeKeysEntry
-	11, // 16: tidemark.recovery.v1.Plan.members:type_name -> tidemark.recovery.v1.Member
-	12, // 17: tidemark.recovery.v1.Plan.shards:type_name -> tidemark.recovery.v1.ShardPlan
-	4,  // 18: tidemark.recovery.v1.Plan.roles:type_name -> tidemark.recovery.v1.SettingCopy
-	9,  // 19: tidemark.recovery.v1.Plan.trimmed:type_name -> tidemark.recovery.v1.TrimmedPlan
-	10, // 20: tidemark.recovery.v1.TrimmedPlan.given_up:type_name -> tidemark.recovery.v1.GivenUpPurge
-	16, // 21: tidemark.recovery.v1.ShardPlan.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 22: tidemark.recovery.v1.ShardPlan.usable_entry:type_name -> tidemark.recovery.v1.Position
-	2,  // 23: tidemark.recovery.v1.ShardPlan.last_entry:type_name -> tidemark.recovery.v1.Position
-	19, // 24: tidemark.recovery.v1.ShardPlan.split:type_name -> tidemark.shard.v1.Split
-	18, // 25: tidemark.recovery.v1.ShardPlan.log_gaps:type_name -> tidemark.shard.v1.LogGap
-	8,  // 26: tidemark.recovery.v1.NodeState.plans:type_name -> tidemark.recovery.v1.Plan
-	1,  // 27: tidemark.recovery.v1.NodeState.runs:type_name -> tidemark.recovery.v1.Run
-	0,  // 28: tidemark.recovery.v1.Recovery.Step:input_type -> tidemark.recovery.v1.Request
-	3,  // 29: tidemark.recovery.v1.Recovery.Step:output_type -> tidemark.recovery.v1.Report
-	29, // [29:30] is the sub-list for method output_type
-	28, // [28:29] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	9,  // 0: tidemark.recovery.v1.Request.plan:type_name -> tidemark.recovery.v1.Plan
+	2,  // 1: tidemark.recovery.v1.Request.run:type_name -> tidemark.recovery.v1.Run
+	16, // 2: tidemark.recovery.v1.RouteGroup.routes:type_name -> tidemark.v1.ShardDescriptor
+	9,  // 3: tidemark.recovery.v1.Report.plan:type_name -> tidemark.recovery.v1.Plan
+	17, // 4: tidemark.recovery.v1.Report.peers:type_name -> tidemark.v1.NodeAddress
+	6,  // 5: tidemark.recovery.v1.Report.logs:type_name -> tidemark.recovery.v1.Log
+	16, // 6: tidemark.recovery.v1.Report.routes:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 7: tidemark.recovery.v1.Report.runs:type_name -> tidemark.recovery.v1.Run
+	5,  // 8: tidemark.recovery.v1.Report.roles:type_name -> tidemark.recovery.v1.SettingCopy
+	1,  // 9: tidemark.recovery.v1.Report.route_groups:type_name -> tidemark.recovery.v1.RouteGroup
+	16, // 10: tidemark.recovery.v1.Log.shard:type_name -> tidemark.v1.ShardDescriptor
+	3,  // 11: tidemark.recovery.v1.Log.term_starts:type_name -> tidemark.recovery.v1.Position
+	7,  // 12: tidemark.recovery.v1.Log.changes:type_name -> tidemark.recovery.v1.Change
+	8,  // 13: tidemark.recovery.v1.Log.contents:type_name -> tidemark.recovery.v1.Contents
+	18, // 14: tidemark.recovery.v1.Change.command:type_name -> tidemark.shard.v1.Command
+	8,  // 15: tidemark.recovery.v1.Change.contents:type_name -> tidemark.recovery.v1.Contents
+	19, // 16: tidemark.recovery.v1.Contents.log_gaps:type_name -> tidemark.shard.v1.LogGap
+	15, // 17: tidemark.recovery.v1.Contents.home_keys:type_name -> tidemark.recovery.v1.Contents.HomeKeysEntry
+	12, // 18: tidemark.recovery.v1.Plan.members:type_name -> tidemark.recovery.v1.Member
+	13, // 19: tidemark.recovery.v1.Plan.shards:type_name -> tidemark.recovery.v1.ShardPlan
+	5,  // 20: tidemark.recovery.v1.Plan.roles:type_name -> tidemark.recovery.v1.SettingCopy
+	10, // 21: tidemark.recovery.v1.Plan.trimmed:type_name -> tidemark.recovery.v1.TrimmedPlan
+	11, // 22: tidemark.recovery.v1.TrimmedPlan.given_up:type_name -> tidemark.recovery.v1.GivenUpPurge
+	16, // 23: tidemark.recovery.v1.ShardPlan.shard:type_name -> tidemark.v1.ShardDescriptor
+	3,  // 24: tidemark.recovery.v1.ShardPlan.usable_entry:type_name -> tidemark.recovery.v1.Position
+	3,  // 25: tidemark.recovery.v1.ShardPlan.last_entry:type_name -> tidemark.recovery.v1.Position
+	20, // 26: tidemark.recovery.v1.ShardPlan.split:type_name -> tidemark.shard.v1.Split
+	19, // 27: tidemark.recovery.v1.ShardPlan.log_gaps:type_name -> tidemark.shard.v1.LogGap
+	9,  // 28: tidemark.recovery.v1.NodeState.plans:type_name -> tidemark.recovery.v1.Plan
+	2,  // 29: tidemark.recovery.v1.NodeState.runs:type_name -> tidemark.recovery.v1.Run
+	0,  // 30: tidemark.recovery.v1.Recovery.Step:input_type -> tidemark.recovery.v1.Request
+	4,  // 31: tidemark.recovery.v1.Recovery.Step:output_type -> tidemark.recovery.v1.Report
+	31, // [31:32] is the sub-list for method output_type
+	30, // [30:31] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_recovery_recoverypb_recovery_proto_init() }
@@ -1585,7 +1707,7 @@ func file_internal_recovery_recoverypb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_recovery_recoverypb_recovery_proto_rawDesc), len(file_internal_recovery_recoverypb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

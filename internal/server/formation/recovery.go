@@ -111,7 +111,7 @@ func (service *recoveryService) Step(ctx context.Context, request *recovery.Requ
 	if failure := server.AdmitStartupCall(ctx, method, recoveryMethods[method].Level); failure != nil {
 		return nil, failure
 	}
-	if err := recovery.ValidateRequest(request); err != nil {
+	if err := cmp.Or(recovery.UnpackPlan(request), recovery.ValidateRequest(request)); err != nil {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
 	}
 	// The sender makes the plan, so it must know all that the logs can contain. Refusing its survey too keeps it from freezing any node.
@@ -139,6 +139,7 @@ func (service *recoveryService) Step(ctx context.Context, request *recovery.Requ
 	for _, address := range slices.Concat(server.options.JoinAddresses, server.memberAddresses.listAddresses()) {
 		report.Peers = append(report.Peers, &pb.NodeAddress{Address: address})
 	}
+	recovery.ShortenReport(report, request)
 	return report, nil
 }
 
