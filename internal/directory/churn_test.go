@@ -25,6 +25,9 @@ func (fleet *fleet) startReads(shardCount int, totalRate float64) (requestCounts
 		var sendReads func()
 		dueCount, factor, stepCount := 0.0, 1.0, index
 		sendReads = func() {
+			if fleet.areReadsStopped {
+				return
+			}
 			fleet.world.Schedule(interval, sendReads)
 			stepCount++
 			if stepCount%int(time.Second/interval) == 0 {

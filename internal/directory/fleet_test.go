@@ -27,6 +27,8 @@ type fleet struct {
 	isCutOff                 []bool
 	// requestCost is the busy time of each read of startReads.
 	requestCost time.Duration
+	// areReadsStopped ends the reads of startReads.
+	areReadsStopped bool
 }
 
 func (fleet *fleet) countTransfers() (count uint64) {

@@ -47,6 +47,16 @@ func TestFullLoopsSpreadTheCellsWithinASecond(t *testing.T) {
 	require.Equal(t, 3, fleet.countServingNodes(requestCounts))
 }
 
+func TestNoLeadershipMovesAfterTheLoadHasEnded(t *testing.T) {
+	fleet, _ := newConcentratedFleet(t)
+	fleet.world.RunFor(time.Minute) // A new shard goes to its primary even if it is idle.
+	fleet.requestCost = 2 * time.Millisecond
+	fleet.world.RunFor(time.Second)
+	fleet.areReadsStopped = true
+	fleet.world.RunFor(3 * time.Second)
+	require.Zero(t, fleet.runPhase("idle", func() { fleet.world.RunFor(time.Minute) }))
+}
+
 func TestRestartedPrimaryGetsNoLeadershipBack(t *testing.T) {
 	fleet, requestCounts := newConcentratedFleet(t)
 	primary := fleet.nodes[slices.Index(requestCounts, slices.Max(requestCounts))]

@@ -59,6 +59,8 @@ type Meter struct {
 	load placement.LeaderLoad
 	// intakeRate is the request rate of the leaderships that were accepted since the last measurement.
 	intakeRate float64
+	// hasLoadEnded is set if the last measurement sampled a data shard, and none had a request.
+	hasLoadEnded bool
 	// expected lists the shards with isExpected, so that load is summed in a repeatable order.
 	expected []identity.ShardID
 }
@@ -113,7 +115,7 @@ func (meter *Meter) expectMerge(targetID identity.ShardID, sourceRate float64) {
 func (meter *Meter) Measure(replicas []store.ReplicaInfo) {
 	now := meter.clock.GetMonotonicTime()
 	meter.load, meter.intakeRate = placement.LeaderLoad{}, 0
-	previous := meter.shards
+	previous, sampleCount, sampleSum := meter.shards, 0, 0.0
 	meter.shards = make(map[identity.ShardID]*shardUsage, len(previous))
 	for _, replica := range replicas {
 		if !replica.IsLeader {
@@ -132,10 +134,14 @@ func (meter *Meter) Measure(replicas []store.ReplicaInfo) {
 			usage.requestRate += (sample - usage.requestRate) / float64(usage.sampleCount)
 			usage.peakRate = max(usage.requestRate, usage.peakRate*math.Exp2(-elapsed.Seconds()/peakHalfLife.Seconds()))
 			usage.totalSampleCount, usage.lastSample = usage.totalSampleCount+1, sample
+			if !shardID.IsSystem() { // The cluster's own requests never end.
+				sampleCount, sampleSum = sampleCount+1, sampleSum+sample
+			}
 		}
 		usage.requestCount, usage.measuredTime, usage.isExpected = replica.WeightedRequestCount, now, false
 		meter.put(shardID, usage)
 	}
+	meter.hasLoadEnded = sampleCount > 0 && sampleSum == 0
 	expected := meter.expected
 	meter.expected = nil
 	for _, shardID := range expected {

@@ -37,6 +37,8 @@ type Shard struct {
 	Candidates []identity.NodeID
 	// IsNew is set for some time after a split or a move.
 	IsNew bool
+	// HasLoadEnded is set if the node's last measurement found no request. RequestRate takes half a minute to show that.
+	HasLoadEnded bool
 }
 
 // Transfer is one leadership to offer, or an accepted one.
@@ -136,7 +138,7 @@ func (planner *planner) findReason(shard Shard, home placement.Copyset, target N
 	if source.IsSlow || source.IsStarved || target.ID == primaryID { // The source should serve nothing, and many quiet shards add up.
 		isIdle = source.RequestRate < idleRequestRate
 	}
-	if !target.canReceive() || isIdle && !planner.movesIdleShards && (!shard.IsNew || target.ID != primaryID) {
+	if !target.canReceive() || (isIdle || shard.HasLoadEnded) && !planner.movesIdleShards && (!shard.IsNew || target.ID != primaryID) {
 		return reasonNone
 	}
 	utilization := target.Utilization + planner.requestCost*shard.RequestRate
