@@ -189,6 +189,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Why 900 machines never settled](fleet-convergence.md)
 - [1,000 nodes and 100,000 shards](thousand-nodes.md)
 - [A tree for routes, short status reports, and routes on demand](route-tree.md)
+- [Operations on every shard](sweeps.md)
 
 ## Tests and reviews
 

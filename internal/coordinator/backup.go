@@ -17,7 +17,7 @@ import (
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
-// SurveyedSpan is the result of SurveyShards for some keys of one shard. Exactly one of Survey and Error is set.
+// SurveyedSpan is the result of SurveyShards for some keys of one shard, or of adjacent shards without rules. Exactly one of Survey and Error is set.
 type SurveyedSpan struct {
 	Span   keyspan.Span
 	Survey *coordinatorpb.ShardSurvey
@@ -27,24 +27,14 @@ type SurveyedSpan struct {
 // SurveyShards asks each data shard to reach timestamp, and to publish the receipts of its purges up to there. The spans of the
 // results divide all keys. A shard that has not done so within timeout does not fail the others.
 func (coordinator *Coordinator) SurveyShards(timestamp hlc.Timestamp, timeout time.Duration, done func([]SurveyedSpan)) {
-	job := &job{coordinator: coordinator, timeout: timeout}
-	buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
-		return &coordinatorpb.ShardRequest{Survey: true, CheckReceiptsThrough: uint64(timestamp)}
-	}
-	var results []SurveyedSpan
-	visit := func(planned keyspan.Span, done func(*coordinatorpb.ShardResponse)) {
-		job.newKeyCall(planned.Start, buildRequest, func(response *coordinatorpb.ShardResponse) {
-			if response.Error == nil {
-				planned = planned.Intersect(keyspan.Span{End: response.CoveredEnd})
-				results = append(results, SurveyedSpan{Span: planned, Survey: response.Survey})
-			} else {
-				results = append(results, SurveyedSpan{Span: planned, Error: response.Error})
-			}
-			done(&coordinatorpb.ShardResponse{CoveredEnd: planned.End})
-		}).start()
-	}
-	finish := func(hlc.Timestamp, *pb.Error) { done(results) }
-	(&fanOut{job: job, keys: spanSet{{}}, regions: listAllKeys(), visit: visit, maxActiveCount: maxConcurrentVisits, done: finish}).advance()
+	operation := &coordinatorpb.ShardRequest{Survey: true, CheckReceiptsThrough: uint64(timestamp)}
+	coordinator.sweepSpan(keyspan.Span{}, operation, timeout, func(response *coordinatorpb.SweepResponse) {
+		results := make([]SurveyedSpan, len(response.Surveys))
+		for index, surveyed := range response.Surveys {
+			results[index] = SurveyedSpan{Span: surveyed.Span.GetKeySpan(), Survey: surveyed.Survey, Error: surveyed.Error}
+		}
+		done(results)
+	})
 }
 
 func (handler *shardHandler) surveyShard() {

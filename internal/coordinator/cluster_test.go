@@ -32,20 +32,25 @@ type testNode struct {
 }
 
 func startCluster(t testing.TB, seed uint64, splitKeys ...string) *testCluster {
+	return startTunedCluster(t, seed, 0, directory.Tuning{DisableBalancing: true}, splitKeys...)
+}
+
+func startTunedCluster(t testing.TB, seed uint64, maxVersion uint32, tuning directory.Tuning, splitKeys ...string) *testCluster {
 	cluster := &testCluster{t: t, world: simenv.NewWorld(seed)}
 	founding := &directory.Founding{ClusterId: 1}
 	for _, key := range splitKeys {
 		founding.SplitKeys = append(founding.SplitKeys, []byte(key))
 	}
 	for id := uint32(1); id <= 5; id++ {
-		founding.Founders = append(founding.Founders, &directory.Founder{NodeId: id, Token: fmt.Sprint(id), Address: fmt.Sprintf("node%d:1", id)})
+		founding.Founders = append(founding.Founders, &directory.Founder{NodeId: id, Token: fmt.Sprint(id), Address: fmt.Sprintf("node%d:1", id),
+			MaxVersion: maxVersion})
 	}
 	for _, founder := range founding.Founders {
 		id, process := identity.NodeID(founder.NodeId), cluster.world.StartProcess()
 		clock := hlc.NewClock(process, 500*time.Millisecond)
 		started, err := node.Start(node.Config{
 			Identity: node.Identity{ClusterID: 1, NodeID: id}, Founding: founding, Address: founder.Address, DataDirectory: "data",
-			MemoryBytes: 256 << 20, History: time.Hour, ErasureDeadline: 2 * time.Hour, Tuning: directory.Tuning{DisableBalancing: true},
+			MemoryBytes: 256 << 20, History: time.Hour, ErasureDeadline: 2 * time.Hour, Tuning: tuning,
 			Loop: process, Executor: process, FS: memfs.New(cluster.world.NewRandom()), Clock: clock,
 			Transport: process.NewTransport(id, founder.Address, clock), Witness: &raftlog.MemoryWitness{},
 			Random: cluster.world.NewRandom(), Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { t.Fatal(err) },

@@ -57,6 +57,10 @@ type Options struct {
 	Routes, SystemRoutes *routing.Cache
 	// CheckPeer fails for a node whose shard requests must be refused.
 	CheckPeer func(identity.NodeID) *pb.Error
+	// GetClusterVersion returns the version that the node knows.
+	GetClusterVersion func() uint32
+	// SweepPartSize is the number of shards that one node visits for a sweep. Zero selects the default, which only tests change.
+	SweepPartSize int
 	// IsInZone reports whether a node has this node's zone, and that is not empty.
 	IsInZone func(identity.NodeID) bool
 	// LostSpans are the keys of the data shards that the last recovery has left without a log. They are in order, and do not touch.
@@ -135,6 +139,7 @@ func New(options Options) *Coordinator {
 	})
 	shardMethod.Handle(options.Endpoint, coordinator.handleShardRequest)
 	floorMethod.Handle(options.Endpoint, coordinator.handleFloorRequest)
+	sweepMethod.Handle(options.Endpoint, coordinator.handleSweepRequest)
 	coordinator.startVoterPolls()
 	probeMethod.Handle(options.Endpoint, func(_ identity.NodeID, probe *coordinatorpb.Probe, respond func(*coordinatorpb.Probe)) {
 		answer := coordinator.AnswerProbe(probe.Key, probe.IsSystem)

@@ -85,7 +85,9 @@ func (coordinator *Coordinator) getClusterTime() hlc.Timestamp {
 // FindHighestTimestamp returns a timestamp at or above every write that was committed in span. It is
 // no cutoff: it may also cover later writes.
 func (coordinator *Coordinator) FindHighestTimestamp(span keyspan.Span, done func(hlc.Timestamp, *pb.Error)) {
-	coordinator.findHighestTimestamp(span, false, done)
+	coordinator.sweepSpan(span, &coordinatorpb.ShardRequest{GetVoterReport: true}, requestTimeout, func(response *coordinatorpb.SweepResponse) {
+		done(hlc.Timestamp(response.Timestamp), response.Error)
+	})
 }
 
 // FindHighestSystemTimestamp is FindHighestTimestamp for the directory shard.

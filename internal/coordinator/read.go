@@ -54,22 +54,11 @@ func (job *job) collectLeaderReports(keys keySet, span keyspan.Span, respond Res
 	}))
 }
 
-// fenceSpan calls done once every write that is sent to span afterwards commits above timestamp. It passes a failure to respond instead.
-func (job *job) fenceSpan(span keyspan.Span, timestamp uint64, respond Responder, done func()) {
-	buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
-		return &coordinatorpb.ShardRequest{ReachTimestamp: timestamp}
-	}
-	visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
-		job.newKeyCall(key, buildRequest, done).start()
-	}
-	job.visitShards(spanSet{span}, listAllKeys(), visit, job.makeFanOutHandler(respond, func(hlc.Timestamp) { done() }))
-}
-
 // CommitTimestamp calls done once each shard of span has committed an entry at or above timestamp, so that no later latest read is below it.
 // timeout limits the retries on each shard.
 func (coordinator *Coordinator) CommitTimestamp(span keyspan.Span, timestamp hlc.Timestamp, timeout time.Duration, done func(*pb.Error)) {
-	job := &job{coordinator: coordinator, timeout: timeout}
-	job.fenceSpan(span, uint64(timestamp), func(response *pb.Response) { done(response.Error) }, func() { done(nil) })
+	operation := &coordinatorpb.ShardRequest{ReachTimestamp: uint64(timestamp)}
+	coordinator.sweepSpan(span, operation, timeout, func(response *coordinatorpb.SweepResponse) { done(response.Error) })
 }
 
 func (handler *shardHandler) reachTimestamp() {

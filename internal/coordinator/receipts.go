@@ -7,7 +7,6 @@ import (
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -36,22 +35,13 @@ func (coordinator *Coordinator) serveReceiptWaiters() {
 }
 
 func (coordinator *Coordinator) visitReceipts(done func(*pb.Error)) {
-	job := &job{coordinator: coordinator, timeout: requestTimeout}
 	coordinator.FindHighestTimestamp(keyspan.Span{}, func(highestCommit hlc.Timestamp, failure *pb.Error) {
 		if failure != nil {
 			done(failure)
 			return
 		}
-		buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
-			return &coordinatorpb.ShardRequest{CheckReceiptsThrough: uint64(highestCommit)}
-		}
-		visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
-			job.newKeyCall(key, buildRequest, done).start()
-		}
-		job.visitShards(spanSet{{}}, listAllKeys(), visit, func(_ hlc.Timestamp, failure *pb.Error) {
-			job.isCancelled = true
-			done(failure)
-		})
+		operation := &coordinatorpb.ShardRequest{CheckReceiptsThrough: uint64(highestCommit)}
+		coordinator.sweepSpan(keyspan.Span{}, operation, requestTimeout, func(response *coordinatorpb.SweepResponse) { done(response.Error) })
 	})
 }
 

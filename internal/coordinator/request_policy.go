@@ -6,6 +6,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -38,24 +39,11 @@ func (coordinator *Coordinator) logQueuedPolicy() {
 	if len(queued.waiters) == 0 {
 		return
 	}
-	job := &job{coordinator: coordinator, timeout: requestTimeout}
-	buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
-		return &coordinatorpb.ShardRequest{LogRequestPolicy: queued.policy}
-	}
-	visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
-		job.newKeyCall(key, buildRequest, func(response *coordinatorpb.ShardResponse) {
-			if response.Error != nil {
-				response = &coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-					"shard %d has not confirmed the change: %s", job.getRoutes().Find(key).GetShard().GetId(), response.Error.Message)}
-			}
-			done(response)
-		}).start()
-	}
-	job.visitShards(spanSet{{}}, listAllKeys(), visit, func(_ hlc.Timestamp, failure *pb.Error) {
-		job.isCancelled = true
+	operation := &coordinatorpb.ShardRequest{LogRequestPolicy: queued.policy}
+	coordinator.sweepSpan(keyspan.Span{}, operation, requestTimeout, func(response *coordinatorpb.SweepResponse) {
 		coordinator.logQueuedPolicy()
 		for _, done := range queued.waiters {
-			done(failure)
+			done(response.Error)
 		}
 	})
 }

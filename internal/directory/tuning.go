@@ -40,6 +40,8 @@ type Tuning struct {
 	// FeedFanOut is the number of nodes to which one relays the directory's records, and FeedPageCost limits a page of them.
 	// Only tests set them, to give a small cluster a deep tree.
 	FeedFanOut, FeedPageCost int
+	// SweepPartSize is as in coordinator.Options.
+	SweepPartSize int
 	// MaxVersion lowers the highest cluster version that the node supports, to test clusters of mixed versions.
 	MaxVersion uint32
 }

@@ -119,7 +119,7 @@ func (feed *Feed) sendPoll(node identity.NodeID, cursors []*feedpb.Cursor) {
 			case rolesFailure != nil:
 				feed.endWithFailure(rolesFailure)
 			default:
-				feed.handleResponse(request, response)
+				feed.handleResponse(node, request, response)
 			}
 		}
 		if feed.policy == nil {
@@ -130,7 +130,7 @@ func (feed *Feed) sendPoll(node identity.NodeID, cursors []*feedpb.Cursor) {
 	})
 }
 
-func (feed *Feed) handleResponse(request *feedpb.PollRequest, response *feedpb.PollResponse) {
+func (feed *Feed) handleResponse(node identity.NodeID, request *feedpb.PollRequest, response *feedpb.PollResponse) {
 	options, byteCount := &feed.service.options, len(response.EncodedChanges)
 	feed.answerTime = options.Loop.GetMonotonicTime()
 	if len(feed.silenceTimes) > 0 {
@@ -152,7 +152,7 @@ func (feed *Feed) handleResponse(request *feedpb.PollRequest, response *feedpb.P
 		})
 	default:
 		options.Routes.UpdateAll(response.Routes)
-		feed.findRoutes(response.RefusedCursors)
+		feed.redirectCursors(node, response.RefusedCursors)
 		feed.addIdleCursors(response.Cursors...)
 		feed.isBehind = feed.isBehind || response.IsBehind
 		feed.pageBytes = max(feed.pageBytes-feed.pageBytes/16, 2*byteCount)
@@ -200,6 +200,20 @@ func (feed *Feed) endIfCutOff(shardStart string, cursor *feedpb.Cursor) {
 			})
 		}
 	})
+}
+
+// redirectCursors continues the cursors that node has refused. Only those whose routes name no other leader need a search,
+// which costs a call per shard.
+func (feed *Feed) redirectCursors(node identity.NodeID, cursors []*feedpb.Cursor) {
+	options := &feed.service.options
+	for _, cursor := range cursors {
+		leader := identity.NodeID(options.Routes.Find(cursor.Start).GetLeaderNodeId())
+		if leader != 0 && leader != node && options.Coordinator.GetRouter().IsReachable(leader) {
+			feed.addIdleCursors(cursor)
+		} else {
+			feed.findRoutes([]*feedpb.Cursor{cursor})
+		}
+	}
 }
 
 // findRoutes returns each of cursors to idleCursors after a search for the leader of its shard.

@@ -123,7 +123,28 @@ func (feed *Feed) findStart(request *pb.WatchRequest) {
 		})
 	}
 	options.Access.ServeClient(check, begin, func(request *pb.Request, respond func(*pb.Response)) {
-		options.Coordinator.Serve(request, respond)
+		if request.GetTimestamp != nil {
+			feed.findStartTimestamp(request, respond)
+		} else {
+			options.Coordinator.Serve(request, respond)
+		}
+	})
+}
+
+// findStartTimestamp answers a request for a cutoff. For more shards than one node can poll, it returns their highest timestamp, which
+// is as good once startAtCutoff has committed it.
+func (feed *Feed) findStartTimestamp(request *pb.Request, respond func(*pb.Response)) {
+	coordinator, span := feed.service.options.Coordinator, request.GetTimestamp.Spans[0].GetKeySpan()
+	if !coordinator.IsDividedBySweeps(span) {
+		coordinator.Serve(request, respond)
+		return
+	}
+	coordinator.FindHighestTimestamp(span, func(highest hlc.Timestamp, failure *pb.Error) {
+		if failure != nil {
+			respond(&pb.Response{Error: failure})
+		} else {
+			respond(&pb.Response{GetTimestamp: &pb.GetTimestampResponse{Timestamp: uint64(highest)}})
+		}
 	})
 }
 

@@ -159,7 +159,8 @@ func Start(config Config) (*Node, error) {
 		IsInZone: func(peer identity.NodeID) bool {
 			return config.Zone != "" && node.Directory.GetNode(peer).GetZone() == config.Zone
 		},
-		CheckPeer: func(peer identity.NodeID) *pb.Error { return node.Directory.CheckPeerRelease(peer) },
+		CheckPeer:         func(peer identity.NodeID) *pb.Error { return node.Directory.CheckPeerRelease(peer) },
+		GetClusterVersion: func() uint32 { return node.Directory.GetClusterVersion() }, SweepPartSize: config.Tuning.SweepPartSize,
 	})
 	node.Directory, err = directory.Open(directory.Options{
 		ClusterID: config.Identity.ClusterID, NodeID: nodeID, Address: config.Address, Zone: config.Zone,

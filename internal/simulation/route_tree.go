@@ -10,6 +10,7 @@ import (
 )
 
 // One seed in routeTreeSeedDivisor has a deep tree, through which nearly every change of the directory travels in several pages.
+// Its sweeps are delegated shard by shard.
 const (
 	routeTreeStream, routeTreeSeedDivisor = 64, 3
 	smallFeedFanOut, smallFeedPageCost    = 2, 3

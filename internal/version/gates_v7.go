@@ -14,6 +14,8 @@ const (
 	ZstdBlocks Gate = 7
 	// RouteTree makes nodes relay the directory's records to each other.
 	RouteTree Gate = 7
+	// DelegatedSweeps lets a node divide its visit of many shards among other nodes.
+	DelegatedSweeps Gate = 7
 	// AggregatedStatus lets a node report its healthy replicas in a short form.
 	AggregatedStatus Gate = 7
 	// EncryptedBackups lets the cluster encrypt the files of a repository.

@@ -1799,6 +1799,210 @@ func (x *Probe) GetIsLeaderBusy() bool {
 	return false
 }
 
+// SweepRequest has the recipient run an operation on every data shard of span.
+type SweepRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Span  *tidemarkpb.Span       `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	// It has survey, check_receipts_through, reach_timestamp or log_request_policy. get_voter_report asks for the highest timestamp.
+	Operation *ShardRequest `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	// Limits the retries on each shard.
+	TimeoutNanoseconds int64 `protobuf:"varint,3,opt,name=timeout_nanoseconds,json=timeoutNanoseconds,proto3" json:"timeout_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *SweepRequest) Reset() {
+	*x = SweepRequest{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweepRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweepRequest) ProtoMessage() {}
+
+func (x *SweepRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
+func (*SweepRequest) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SweepRequest) GetSpan() *tidemarkpb.Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *SweepRequest) GetOperation() *ShardRequest {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
+func (x *SweepRequest) GetTimeoutNanoseconds() int64 {
+	if x != nil {
+		return x.TimeoutNanoseconds
+	}
+	return 0
+}
+
+type SweepResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Error *tidemarkpb.Error      `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// The recipient has visited no shard, and another node should.
+	IsRefused bool `protobuf:"varint,2,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	// The highest of the shards' timestamps.
+	Timestamp uint64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// For a survey. They divide the span.
+	Surveys []*SpanSurvey `protobuf:"bytes,4,rep,name=surveys,proto3" json:"surveys,omitempty"`
+	// At least the version that each polled voter has reported.
+	RolesVersion  *shardpb.SettingVersion `protobuf:"bytes,5,opt,name=roles_version,json=rolesVersion,proto3" json:"roles_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweepResponse) Reset() {
+	*x = SweepResponse{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweepResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweepResponse) ProtoMessage() {}
+
+func (x *SweepResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweepResponse.ProtoReflect.Descriptor instead.
+func (*SweepResponse) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SweepResponse) GetError() *tidemarkpb.Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *SweepResponse) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
+}
+
+func (x *SweepResponse) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *SweepResponse) GetSurveys() []*SpanSurvey {
+	if x != nil {
+		return x.Surveys
+	}
+	return nil
+}
+
+func (x *SweepResponse) GetRolesVersion() *shardpb.SettingVersion {
+	if x != nil {
+		return x.RolesVersion
+	}
+	return nil
+}
+
+// SpanSurvey has either survey or error.
+type SpanSurvey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *tidemarkpb.Span       `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Survey        *ShardSurvey           `protobuf:"bytes,2,opt,name=survey,proto3" json:"survey,omitempty"`
+	Error         *tidemarkpb.Error      `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpanSurvey) Reset() {
+	*x = SpanSurvey{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpanSurvey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpanSurvey) ProtoMessage() {}
+
+func (x *SpanSurvey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpanSurvey.ProtoReflect.Descriptor instead.
+func (*SpanSurvey) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SpanSurvey) GetSpan() *tidemarkpb.Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *SpanSurvey) GetSurvey() *ShardSurvey {
+	if x != nil {
+		return x.Survey
+	}
+	return nil
+}
+
+func (x *SpanSurvey) GetError() *tidemarkpb.Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
@@ -1966,7 +2170,23 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\tis_system\x18\x02 \x01(\bR\bisSystem\x12(\n" +
 	"\x05route\x18\x03 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12$\n" +
-	"\x0eis_leader_busy\x18< \x01(\bR\fisLeaderBusyB@Z>github.com/wilvane/tidemark/internal/coordinator/coordinatorpbb\x06proto3"
+	"\x0eis_leader_busy\x18< \x01(\bR\fisLeaderBusy\"\xab\x01\n" +
+	"\fSweepRequest\x12%\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12C\n" +
+	"\toperation\x18\x02 \x01(\v2%.tidemark.coordinator.v1.ShardRequestR\toperation\x12/\n" +
+	"\x13timeout_nanoseconds\x18\x03 \x01(\x03R\x12timeoutNanoseconds\"\xfd\x01\n" +
+	"\rSweepResponse\x12(\n" +
+	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\x02 \x01(\bR\tisRefused\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12=\n" +
+	"\asurveys\x18\x04 \x03(\v2#.tidemark.coordinator.v1.SpanSurveyR\asurveys\x12F\n" +
+	"\rroles_version\x18\x05 \x01(\v2!.tidemark.shard.v1.SettingVersionR\frolesVersion\"\x9b\x01\n" +
+	"\n" +
+	"SpanSurvey\x12%\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12<\n" +
+	"\x06survey\x18\x02 \x01(\v2$.tidemark.coordinator.v1.ShardSurveyR\x06survey\x12(\n" +
+	"\x05error\x18\x03 \x01(\v2\x12.tidemark.v1.ErrorR\x05errorB@Z>github.com/wilvane/tidemark/internal/coordinator/coordinatorpbb\x06proto3"
 
 var (
 	file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescOnce sync.Once
@@ -1981,7 +2201,7 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP() []b
 }
 
 var file_internal_coordinator_coordinatorpb_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(SuspensionStep_Kind)(0),                // 0: tidemark.coordinator.v1.SuspensionStep.Kind
 	(*ShardRequest)(nil),                    // 1: tidemark.coordinator.v1.ShardRequest
@@ -2002,82 +2222,94 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*FloorRequest)(nil),                    // 16: tidemark.coordinator.v1.FloorRequest
 	(*FloorResponse)(nil),                   // 17: tidemark.coordinator.v1.FloorResponse
 	(*Probe)(nil),                           // 18: tidemark.coordinator.v1.Probe
-	(*tidemarkpb.Request)(nil),              // 19: tidemark.v1.Request
-	(*shardpb.Command)(nil),                 // 20: tidemark.shard.v1.Command
-	(*tidemarkpb.RequestId)(nil),            // 21: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),                 // 22: tidemark.v1.Span
-	(*tidemarkpb.ScanVersionsRequest)(nil),  // 23: tidemark.v1.ScanVersionsRequest
-	(*tidemarkpb.WriteRequest)(nil),         // 24: tidemark.v1.WriteRequest
-	(*tidemarkpb.LoadRequest)(nil),          // 25: tidemark.v1.LoadRequest
-	(*shardpb.RequestPolicy)(nil),           // 26: tidemark.shard.v1.RequestPolicy
-	(*shardpb.Restore)(nil),                 // 27: tidemark.shard.v1.Restore
-	(*tidemarkpb.SealChange)(nil),           // 28: tidemark.v1.SealChange
-	(*tidemarkpb.Error)(nil),                // 29: tidemark.v1.Error
-	(*tidemarkpb.Route)(nil),                // 30: tidemark.v1.Route
-	(*tidemarkpb.Response)(nil),             // 31: tidemark.v1.Response
-	(*storepb.VoterReport)(nil),             // 32: tidemark.store.v1.VoterReport
-	(*tidemarkpb.NamedSeal)(nil),            // 33: tidemark.v1.NamedSeal
-	(*tidemarkpb.ScanVersionsResponse)(nil), // 34: tidemark.v1.ScanVersionsResponse
-	(*shardpb.NamedRun)(nil),                // 35: tidemark.shard.v1.NamedRun
-	(*tidemarkpb.LoadResponse)(nil),         // 36: tidemark.v1.LoadResponse
-	(*tidemarkpb.RetentionPolicy)(nil),      // 37: tidemark.v1.RetentionPolicy
-	(*tidemarkpb.Row)(nil),                  // 38: tidemark.v1.Row
+	(*SweepRequest)(nil),                    // 19: tidemark.coordinator.v1.SweepRequest
+	(*SweepResponse)(nil),                   // 20: tidemark.coordinator.v1.SweepResponse
+	(*SpanSurvey)(nil),                      // 21: tidemark.coordinator.v1.SpanSurvey
+	(*tidemarkpb.Request)(nil),              // 22: tidemark.v1.Request
+	(*shardpb.Command)(nil),                 // 23: tidemark.shard.v1.Command
+	(*tidemarkpb.RequestId)(nil),            // 24: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),                 // 25: tidemark.v1.Span
+	(*tidemarkpb.ScanVersionsRequest)(nil),  // 26: tidemark.v1.ScanVersionsRequest
+	(*tidemarkpb.WriteRequest)(nil),         // 27: tidemark.v1.WriteRequest
+	(*tidemarkpb.LoadRequest)(nil),          // 28: tidemark.v1.LoadRequest
+	(*shardpb.RequestPolicy)(nil),           // 29: tidemark.shard.v1.RequestPolicy
+	(*shardpb.Restore)(nil),                 // 30: tidemark.shard.v1.Restore
+	(*tidemarkpb.SealChange)(nil),           // 31: tidemark.v1.SealChange
+	(*tidemarkpb.Error)(nil),                // 32: tidemark.v1.Error
+	(*tidemarkpb.Route)(nil),                // 33: tidemark.v1.Route
+	(*tidemarkpb.Response)(nil),             // 34: tidemark.v1.Response
+	(*storepb.VoterReport)(nil),             // 35: tidemark.store.v1.VoterReport
+	(*tidemarkpb.NamedSeal)(nil),            // 36: tidemark.v1.NamedSeal
+	(*tidemarkpb.ScanVersionsResponse)(nil), // 37: tidemark.v1.ScanVersionsResponse
+	(*shardpb.NamedRun)(nil),                // 38: tidemark.shard.v1.NamedRun
+	(*tidemarkpb.LoadResponse)(nil),         // 39: tidemark.v1.LoadResponse
+	(*tidemarkpb.RetentionPolicy)(nil),      // 40: tidemark.v1.RetentionPolicy
+	(*tidemarkpb.Row)(nil),                  // 41: tidemark.v1.Row
+	(*shardpb.SettingVersion)(nil),          // 42: tidemark.shard.v1.SettingVersion
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
-	19, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
-	20, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
+	22, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
+	23, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
 	2,  // 2: tidemark.coordinator.v1.ShardRequest.check_unchanged:type_name -> tidemark.coordinator.v1.ChangeQuery
 	3,  // 3: tidemark.coordinator.v1.ShardRequest.suspension_step:type_name -> tidemark.coordinator.v1.SuspensionStep
-	21, // 4: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
+	24, // 4: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
 	8,  // 5: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
 	7,  // 6: tidemark.coordinator.v1.ShardRequest.check_prepared_puts:type_name -> tidemark.coordinator.v1.PreparedPutQuery
-	22, // 7: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
-	23, // 8: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
+	25, // 7: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
+	26, // 8: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
 	9,  // 9: tidemark.coordinator.v1.ShardRequest.set_seal_priority:type_name -> tidemark.coordinator.v1.SealPriority
 	9,  // 10: tidemark.coordinator.v1.ShardRequest.check_purge_priority:type_name -> tidemark.coordinator.v1.SealPriority
-	24, // 11: tidemark.coordinator.v1.ShardRequest.check_tombstone_memory:type_name -> tidemark.v1.WriteRequest
+	27, // 11: tidemark.coordinator.v1.ShardRequest.check_tombstone_memory:type_name -> tidemark.v1.WriteRequest
 	13, // 12: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
-	25, // 13: tidemark.coordinator.v1.ShardRequest.load:type_name -> tidemark.v1.LoadRequest
-	26, // 14: tidemark.coordinator.v1.ShardRequest.log_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	27, // 15: tidemark.coordinator.v1.ShardRequest.restore:type_name -> tidemark.shard.v1.Restore
+	28, // 13: tidemark.coordinator.v1.ShardRequest.load:type_name -> tidemark.v1.LoadRequest
+	29, // 14: tidemark.coordinator.v1.ShardRequest.log_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	30, // 15: tidemark.coordinator.v1.ShardRequest.restore:type_name -> tidemark.shard.v1.Restore
 	5,  // 16: tidemark.coordinator.v1.ShardRequest.list_retention:type_name -> tidemark.coordinator.v1.RetentionQuery
-	28, // 17: tidemark.coordinator.v1.ShardRequest.check_retention:type_name -> tidemark.v1.SealChange
+	31, // 17: tidemark.coordinator.v1.ShardRequest.check_retention:type_name -> tidemark.v1.SealChange
 	4,  // 18: tidemark.coordinator.v1.ShardRequest.read_operands:type_name -> tidemark.coordinator.v1.OperandQuery
 	10, // 19: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
-	22, // 20: tidemark.coordinator.v1.ChangeQuery.spans:type_name -> tidemark.v1.Span
+	25, // 20: tidemark.coordinator.v1.ChangeQuery.spans:type_name -> tidemark.v1.Span
 	0,  // 21: tidemark.coordinator.v1.SuspensionStep.kind:type_name -> tidemark.coordinator.v1.SuspensionStep.Kind
-	22, // 22: tidemark.coordinator.v1.SuspensionStep.spans:type_name -> tidemark.v1.Span
-	21, // 23: tidemark.coordinator.v1.OperandQuery.id:type_name -> tidemark.v1.RequestId
-	22, // 24: tidemark.coordinator.v1.RetentionQuery.span:type_name -> tidemark.v1.Span
-	22, // 25: tidemark.coordinator.v1.RetentionQuery.after:type_name -> tidemark.v1.Span
-	22, // 26: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
-	21, // 27: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
-	28, // 28: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
-	22, // 29: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
-	29, // 30: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	30, // 31: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	31, // 32: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	32, // 33: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	33, // 34: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
-	34, // 35: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
-	24, // 36: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
-	35, // 37: tidemark.coordinator.v1.ShardResponse.named_run:type_name -> tidemark.shard.v1.NamedRun
-	36, // 38: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
-	26, // 39: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	25, // 22: tidemark.coordinator.v1.SuspensionStep.spans:type_name -> tidemark.v1.Span
+	24, // 23: tidemark.coordinator.v1.OperandQuery.id:type_name -> tidemark.v1.RequestId
+	25, // 24: tidemark.coordinator.v1.RetentionQuery.span:type_name -> tidemark.v1.Span
+	25, // 25: tidemark.coordinator.v1.RetentionQuery.after:type_name -> tidemark.v1.Span
+	25, // 26: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
+	24, // 27: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
+	31, // 28: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
+	25, // 29: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
+	32, // 30: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	33, // 31: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	34, // 32: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	35, // 33: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	36, // 34: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
+	37, // 35: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
+	27, // 36: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
+	38, // 37: tidemark.coordinator.v1.ShardResponse.named_run:type_name -> tidemark.shard.v1.NamedRun
+	39, // 38: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
+	29, // 39: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
 	12, // 40: tidemark.coordinator.v1.ShardResponse.survey:type_name -> tidemark.coordinator.v1.ShardSurvey
-	37, // 41: tidemark.coordinator.v1.ShardResponse.policies:type_name -> tidemark.v1.RetentionPolicy
+	40, // 41: tidemark.coordinator.v1.ShardResponse.policies:type_name -> tidemark.v1.RetentionPolicy
 	6,  // 42: tidemark.coordinator.v1.ShardResponse.retention_effect:type_name -> tidemark.coordinator.v1.RetentionEffect
-	38, // 43: tidemark.coordinator.v1.ShardResponse.operands:type_name -> tidemark.v1.Row
-	21, // 44: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
+	41, // 43: tidemark.coordinator.v1.ShardResponse.operands:type_name -> tidemark.v1.Row
+	24, // 44: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
 	1,  // 45: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
 	11, // 46: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	22, // 47: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
-	30, // 48: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	25, // 47: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
+	33, // 48: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	25, // 49: tidemark.coordinator.v1.SweepRequest.span:type_name -> tidemark.v1.Span
+	1,  // 50: tidemark.coordinator.v1.SweepRequest.operation:type_name -> tidemark.coordinator.v1.ShardRequest
+	32, // 51: tidemark.coordinator.v1.SweepResponse.error:type_name -> tidemark.v1.Error
+	21, // 52: tidemark.coordinator.v1.SweepResponse.surveys:type_name -> tidemark.coordinator.v1.SpanSurvey
+	42, // 53: tidemark.coordinator.v1.SweepResponse.roles_version:type_name -> tidemark.shard.v1.SettingVersion
+	25, // 54: tidemark.coordinator.v1.SpanSurvey.span:type_name -> tidemark.v1.Span
+	12, // 55: tidemark.coordinator.v1.SpanSurvey.survey:type_name -> tidemark.coordinator.v1.ShardSurvey
+	32, // 56: tidemark.coordinator.v1.SpanSurvey.error:type_name -> tidemark.v1.Error
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
@@ -2091,7 +2323,7 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc), len(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
