@@ -118,6 +118,8 @@ func (file *memoryFile) requestPages(offset, length int64) (wasCached bool) {
 	return len(pages) == previousCount
 }
 
+func (*memoryFile) GetDirectReader() env.DirectReader { return nil }
+
 func (*memoryFile) IsResident(int64, int64) bool { return false }
 
 func (file *memoryFile) TryReadAt(destination []byte, offset int64) bool {

@@ -36,7 +36,7 @@ func (finder OldRowFinder) SearchSpan(span keyspan.Span, cutoff hlc.Timestamp, r
 	if remaining.IsEmpty() {
 		return false, nil, nil
 	}
-	scan := scanner{view: finder.oldSources, readTimestamp: finder.readTimestamp, remaining: remaining}
+	scan := scanner{view: *finder.oldSources, readTimestamp: finder.readTimestamp, remaining: remaining}
 	var lookupErr error
 	err := scan.readPart(func(key, _ []byte, origin hlc.Timestamp) bool {
 		if !span.EndsAfter(key) {

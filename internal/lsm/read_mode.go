@@ -5,8 +5,14 @@ import "github.com/wilvane/tidemark/internal/table"
 // ReadMode says what a read may wait for.
 type ReadMode = table.ReadMode
 
+// Fetches lets a read that must not block use the disk.
+type Fetches = table.Fetches
+
+// FetchBatch starts the Fetches of several reads.
+type FetchBatch = table.FetchBatch
+
 // In ReadNonBlocking and ReadCached, a scan also fails instead of skipping many versions.
-const (
+var (
 	ReadBlocking    = table.ReadBlocking
 	ReadNonBlocking = table.ReadNonBlocking
 	ReadCached      = table.ReadCached
@@ -16,24 +22,15 @@ const (
 var ErrWouldBlock = table.ErrWouldBlock
 
 // WithReadMode returns a view whose gets and scans use mode. It is valid until view is released.
-func (view *View) WithReadMode(mode ReadMode) (*View, error) {
-	if mode == ReadBlocking {
-		return view, nil
-	}
+func (view *View) WithReadMode(mode ReadMode) (View, error) {
 	for _, buffer := range view.buffers {
-		if mode == ReadCached && !buffer.isIndexReady() {
-			return nil, ErrWouldBlock
+		if mode.IsCached() && !buffer.isIndexReady() {
+			return View{}, ErrWouldBlock
 		}
 	}
-	return &view.restricted[mode-ReadNonBlocking], nil
-}
-
-// deriveRestrictedViews completes a view before it is shared.
-func (view *View) deriveRestrictedViews() {
-	view.restricted = nil
-	restricted := &[2]View{*view, *view}
-	restricted[0].readMode, restricted[1].readMode = ReadNonBlocking, ReadCached
-	view.restricted = restricted
+	restricted := *view
+	restricted.readMode = mode
+	return restricted, nil
 }
 
 // isIndexReady reports whether lockIndex would return at once.

@@ -14,7 +14,7 @@ func (shard *fixture) scanInMode(span keyspan.Span, mode ReadMode) ([]row, error
 	if err != nil {
 		return nil, err
 	}
-	return scanRows(view, span, 30, false, 0)
+	return scanRows(&view, span, 30, false, 0)
 }
 
 func TestCachedReadsTouchNoFileThatTheKernelLacks(t *testing.T) {

@@ -6,6 +6,8 @@ type Stats struct {
 	BacklogPauses uint64
 	// Hedges counts the times that a late peer made the leaders ask other followers.
 	Hedges uint64
+	// FetchRounds counts the times that a read has waited for the disk without a thread.
+	FetchRounds uint64
 	// SessionReads is the part of Reads that needed no leader.
 	SessionReads uint64
 

@@ -5,7 +5,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env/osfs"
 )
 
-// openFileSystem returns a file system whose direct writes complete on the server's loop, which does not run yet.
+// openFileSystem returns a file system whose direct reads and writes complete on the server's loop, which does not run yet.
 func (server *Server) openFileSystem() (env.FS, error) {
 	direct, err := osfs.NewDirect()
 	if err != nil {
@@ -14,6 +14,9 @@ func (server *Server) openFileSystem() (env.FS, error) {
 	}
 	server.directFS = direct
 	_, err = server.Loop.Watch(direct.GetEventDescriptor(), func(bool, bool) { direct.FinishWrite() })
+	if err == nil {
+		_, err = server.Loop.Watch(direct.GetReadEventDescriptor(), func(bool, bool) { direct.FinishReads() })
+	}
 	return direct, err
 }
 

@@ -177,10 +177,11 @@ func (machine *Machine) scanPage(request *pb.ScanRequest, readTimestamp hlc.Time
 		return &pb.Response{Error: failure}, nil
 	}
 	defer unrestricted.Release()
-	view, err := unrestricted.WithReadMode(mode)
+	restricted, err := unrestricted.WithReadMode(mode)
 	if err != nil {
 		return nil, err
 	}
+	view := &restricted
 	if request.WrittenAfter != 0 {
 		cache = nil
 	}

@@ -56,6 +56,7 @@ func (counts Counts) addNode(process *node.Node) {
 		"replica: commits learned from a peer":      store.Replicas.PeerCommits,
 		"replica: joint configurations ended early": store.Replicas.EarlyConfigurations,
 		"replica: session reads":                    store.Replicas.SessionReads,
+		"replica: rounds of direct reads":           store.Replicas.FetchRounds,
 		"replica: splits":                           store.Replicas.Splits,
 		"replica: overload refusals":                store.Replicas.RefusedRequests,
 		"merge: finished":                           process.Directory.Merges.GetStats().FinishedCount,

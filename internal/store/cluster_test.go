@@ -83,6 +83,7 @@ func (cluster *testCluster) startNode(node *testNode, initialShards ...*pb.Shard
 
 func (cluster *testCluster) tryStartNode(node *testNode, initialShards ...*pb.ShardDescriptor) error {
 	process := cluster.world.StartProcess()
+	node.fileSystem.RunDirectRead = process.RunDirectRead
 	clock := hlc.NewClock(process, 500*time.Millisecond)
 	network := process.NewTransport(node.id, "", clock)
 	logger := slog.New(slog.DiscardHandler)

@@ -46,3 +46,14 @@ func TestClosedReplicasConfirmNoRead(t *testing.T) {
 	cluster.world.RunFor(10 * time.Millisecond)
 	require.Nil(t, cluster.sendRequest(leader, makeGet("key", 0), time.Second).GetGet())
 }
+
+func TestColdGetIsAnsweredAfterItsDirectReads(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.fillShard()
+	leader := cluster.waitForLeader()
+	leader.fileSystem.HasNoResidentPages = true
+	leader.process.SetDelegationPeriod(time.Hour)
+	require.Equal(t, makeIncompressibleValue(8<<10), cluster.get("row000"))
+	require.Positive(t, leader.store.GetStats().Replicas.FetchRounds)
+	require.False(t, leader.store.HasWaitingReads())
+}

@@ -13,7 +13,11 @@ const (
 )
 
 // SetReadMode applies mode to a cursor that was just opened, other than in ModeBulk.
-func (cursor *Cursor) SetReadMode(mode ReadMode) { cursor.readMode = max(cursor.readMode, mode) }
+func (cursor *Cursor) SetReadMode(mode ReadMode) {
+	if cursor.mode != ModeBulk {
+		cursor.readMode = mode
+	}
+}
 
 // DescribeReads reports whether a scan has read a data block of its table from the file, and whether the first was on the disk only.
 func (cursor *Cursor) DescribeReads() (hasReadFile, hasWaited bool) {
@@ -44,7 +48,7 @@ func readFirstBlocks(cursors []Cursor) error {
 		}
 		for index := 0; isWaiting && index < len(cursors); index++ {
 			if cursor := &cursors[index]; cursor.needsFileRead() {
-				if cursor.readMode != ReadBlocking {
+				if !cursor.readMode.IsBlocking() {
 					return ErrWouldBlock
 				}
 				cursor.enterNextBlock()
@@ -68,9 +72,13 @@ func (cursor *Cursor) tryEnterChild() (isEntered bool) {
 	parent := &cursor.path[len(cursor.path)-1]
 	low, high := parent.low, parent.high
 	index := parent.takeIndex(cursor.mode == ModeReverse)
-	child, err := cursor.loadChild(parent, index, max(cursor.readMode, ReadNonBlocking))
+	mode := cursor.readMode
+	if mode.IsBlocking() {
+		mode.access = accessStarting
+	}
+	child, err := cursor.loadChild(parent, index, mode)
 	if err != nil {
-		if parent.low, parent.high = low, high; len(cursor.path) == cursor.table.height && cursor.readMode != ReadCached {
+		if parent.low, parent.high = low, high; len(cursor.path) == cursor.table.height && !mode.IsCached() {
 			cursor.hasWaited = true
 		}
 		return false
@@ -87,7 +95,17 @@ func (cursor *Cursor) loadChild(parent *blockRange, index int, mode ReadMode) (*
 		child.markReferenced()
 		return child, nil
 	}
-	child, err := cursor.decodeChild(parent, index, mode)
+	var child *block
+	var err error
+	var fetched *fetch
+	if len(cursor.path) == cursor.table.height {
+		fetched = mode.fetches.findRead(cursor.table, parent.getChildHandle(index))
+	}
+	if fetched != nil {
+		child, err = cursor.decodeFetchedChild(fetched, parent.getChildHandle(index), mode)
+	} else {
+		child, err = cursor.decodeChild(parent, index, mode)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -100,11 +118,19 @@ func (cursor *Cursor) loadChild(parent *blockRange, index int, mode ReadMode) (*
 		cursor.filter.ExcessWork += len(child.data) / BytesPerWork
 		cursor.filter.LoadingWork += len(child.data) / BytesPerWork
 	}
-	if cursor.mode != ModeBulk {
+	if cursor.mode != ModeBulk && (fetched == nil || fetched.priorCount > 0) {
 		parent.markReferenced() // Its eviction would take its children with it.
 		cursor.table.store.cache.addBlock(&parent.children[index], child)
 	}
 	return child, nil
+}
+
+// decodeFetchedChild returns the data block at handle. It reads no window, because the next blocks may not have been fetched.
+func (cursor *Cursor) decodeFetchedChild(fetched *fetch, handle blockHandle, mode ReadMode) (*block, error) {
+	if cursor.windowBlockCount, cursor.hasWaited = max(cursor.windowBlockCount, minWindowBlockCount), true; fetched.priorCount == 0 {
+		return fetched.decodeTransient(handle)
+	}
+	return cursor.dataReader.readBlock(cursor.table, handle, false, mode)
 }
 
 func (cursor *Cursor) decodeChild(parent *blockRange, index int, mode ReadMode) (*block, error) {
@@ -143,7 +169,7 @@ func (cursor *Cursor) fillDataWindow(parent *blockRange, index int, mode ReadMod
 		return err
 	}
 	cursor.windowBlockCount = blockCount
-	if mode == ReadBlocking && blockCount >= readaheadBlockCount && !isLast {
+	if mode.IsBlocking() && blockCount >= readaheadBlockCount && !isLast {
 		start, length := window.getEnd(), min(int64(blockCount)*blockBytes, maxReadaheadBytes)
 		if cursor.mode == ModeReverse {
 			start = max(window.offset-length, 0)

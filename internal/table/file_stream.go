@@ -91,7 +91,7 @@ func (encoder *FileEncoder) AppendPiece(output []byte, maxBytes int) (_ []byte, 
 	}
 	start := len(output)
 	output = slices.Grow(output, int(extent.length))[:start+int(extent.length)]
-	if err := source.store.files.readAt(source.Number, output[start:], extent.offset, readOnce); err != nil {
+	if err := source.readAt(output[start:], extent.offset, readOnce); err != nil {
 		return nil, false, err
 	}
 	for _, handle := range handles[:count] {

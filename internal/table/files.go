@@ -48,7 +48,7 @@ func ParseFileName(name string) (Number, bool) {
 // ErrWouldBlock is the error of a read that its ReadMode does not permit.
 var ErrWouldBlock = errors.New("the read would block")
 
-// fileCache keeps at most capacity files open, besides those that are being read.
+// fileCache keeps at most capacity descriptors open, besides those of files that are being read.
 type fileCache struct {
 	fs        env.FS
 	directory string
@@ -57,13 +57,20 @@ type fileCache struct {
 	mutex   sync.Mutex
 	files   map[Number]*openFile
 	recency list.List // Of *openFile, most recently used first.
+	// directCount is the number of files that have a second descriptor, for direct reads.
+	directCount int
+	// recentFetches is nil until a file has a directReader.
+	recentFetches *recentFetches
 }
 
 type openFile struct {
 	env.File
-	number         Number
-	element        *list.Element
-	referenceCount int // One for the cache and one for each read in progress.
+	// directReader may be nil.
+	directReader        env.DirectReader
+	hasDirectDescriptor bool
+	number              Number
+	element             *list.Element
+	referenceCount      int // One for the cache and one for each read in progress.
 }
 
 func (cache *fileCache) getPath(number Number) string {
@@ -89,19 +96,42 @@ func (cache *fileCache) acquireFile(number Number) (*openFile, error) {
 		return nil, cache.makeOpenError(number, err)
 	}
 	handle.DisableReadahead() // Cursors know better which blocks they need.
+	directReader := handle.GetDirectReader()
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if cached = cache.acquireCachedLocked(number); cached != nil {
 		_ = handle.Close() // It was not used.
 		return cached, nil
 	}
-	file := &openFile{File: handle, number: number, referenceCount: 2}
+	file := &openFile{File: handle, directReader: directReader, number: number, referenceCount: 2}
+	if directReader != nil && cache.recentFetches == nil {
+		cache.recentFetches = &recentFetches{}
+	}
 	file.element = cache.recency.PushFront(file)
 	cache.files[number] = file
-	if len(cache.files) > cache.capacity {
+	cache.evictExcessLocked()
+	return file, nil
+}
+
+func (cache *fileCache) evictExcessLocked() {
+	for len(cache.files)+cache.directCount > cache.capacity {
 		cache.evictLocked(cache.recency.Back().Value.(*openFile))
 	}
-	return file, nil
+}
+
+// acquireForDirectRead returns nil unless the file is open, and has a directReader.
+func (cache *fileCache) acquireForDirectRead(number Number) *openFile {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if file := cache.files[number]; file == nil || file.directReader == nil {
+		return nil
+	}
+	file := cache.acquireCachedLocked(number)
+	if !file.hasDirectDescriptor {
+		file.hasDirectDescriptor, cache.directCount = true, cache.directCount+1
+		cache.evictExcessLocked()
+	}
+	return file
 }
 
 func (cache *fileCache) acquireCachedLocked(number Number) *openFile {
@@ -128,6 +158,9 @@ func (file *openFile) releaseLocked() {
 func (cache *fileCache) evictLocked(file *openFile) {
 	delete(cache.files, file.number)
 	cache.recency.Remove(file.element)
+	if file.hasDirectDescriptor {
+		cache.directCount--
+	}
 	file.releaseLocked()
 }
 
@@ -148,9 +181,14 @@ func (cache *fileCache) evictAll() {
 }
 
 // readAt fills destination. A file that ends too early is corrupt.
-func (cache *fileCache) readAt(number Number, destination []byte, offset int64, mode ReadMode) error {
-	if mode == ReadCached {
-		return cache.readResident(number, destination, offset)
+func (table *Table) readAt(destination []byte, offset int64, mode ReadMode) error {
+	cache, number, extent := &table.store.files, table.Number, blockHandle{offset, int64(len(destination))}
+	if fetched := mode.fetches.findRead(table, extent); fetched != nil {
+		copy(destination, fetched.Buffer[offset-fetched.Offset:])
+		return nil
+	}
+	if mode.IsCached() {
+		return table.readResident(destination, offset, mode.fetches)
 	}
 	file, err := cache.acquireFile(number)
 	if err != nil {
@@ -159,10 +197,13 @@ func (cache *fileCache) readAt(number Number, destination []byte, offset int64, 
 	defer cache.releaseFile(file)
 	var count int
 	switch {
-	case mode == ReadBlocking:
+	case mode.IsBlocking():
 		count, err = file.ReadAt(destination, offset)
 	case mode == readOnce:
 		count, err = file.ReadOnceAt(destination, offset)
+	case mode.access == accessNonBlocking && cache.canFetch(mode.fetches, file, extent) && !file.IsResident(offset, extent.length):
+		mode.fetches.recordMiss(table, extent)
+		return ErrWouldBlock
 	case file.TryReadAt(destination, offset):
 		return nil
 	default:
@@ -180,17 +221,24 @@ func (cache *fileCache) readAt(number Number, destination []byte, offset int64, 
 
 // readResident is readAt for the loop, which must not open or close a file, or wait for a goroutine that does. Even a
 // non-blocking read can wait for a stalled disk's queue if it starts a request, so the range must be resident first.
-func (cache *fileCache) readResident(number Number, destination []byte, offset int64) error {
+func (table *Table) readResident(destination []byte, offset int64, fetches *Fetches) error {
+	cache, extent := &table.store.files, blockHandle{offset, int64(len(destination))}
 	if len(destination) > maxResidentReadBytes || !cache.mutex.TryLock() {
 		return ErrWouldBlock
 	}
 	defer cache.mutex.Unlock()
-	file := cache.files[number]
-	if file == nil || !file.IsResident(offset, int64(len(destination))) || !file.TryReadAt(destination, offset) {
+	file := cache.files[table.Number]
+	if file == nil {
 		return ErrWouldBlock
 	}
 	cache.recency.MoveToFront(file.element)
-	return nil
+	switch isResident := file.IsResident(offset, extent.length); {
+	case isResident && file.TryReadAt(destination, offset):
+		return nil
+	case !isResident && cache.canFetch(fetches, file, extent):
+		fetches.recordMiss(table, extent)
+	}
+	return ErrWouldBlock
 }
 
 func (cache *fileCache) startReadahead(number Number, offset, length int64) {

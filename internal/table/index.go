@@ -209,8 +209,8 @@ func (table *Table) copyIndexBlock(destination []byte, offset int64, mode ReadMo
 		slot, start := &section.chunks[position/indexChunkBytes], position-position%indexChunkBytes
 		chunk := slot.Load()
 		if chunk == nil {
-			chunk = &block{data: make([]byte, min(indexChunkBytes, section.length-start))}
-			if err := table.store.files.readAt(table.Number, chunk.data, section.offset+start, mode); err != nil {
+			var err error
+			if chunk, err = table.readIndexChunk(start, mode); err != nil {
 				return err
 			}
 			table.store.addIndexChunk(slot, chunk)
@@ -220,4 +220,14 @@ func (table *Table) copyIndexBlock(destination []byte, offset int64, mode ReadMo
 		destination, position = destination[count:], position+int64(count)
 	}
 	return nil
+}
+
+// readIndexChunk allocates nothing if it fails, as the first attempt of a cold read does.
+func (table *Table) readIndexChunk(start int64, mode ReadMode) (*block, error) {
+	buffer := fetchBuffers.Get(int(min(indexChunkBytes, table.index.length-start)))
+	defer fetchBuffers.Put(buffer)
+	if err := table.readAt(*buffer, table.index.offset+start, mode); err != nil {
+		return nil, err
+	}
+	return &block{data: slices.Clone(*buffer)}, nil
 }

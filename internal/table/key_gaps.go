@@ -53,7 +53,7 @@ func (cursor *Cursor) deferFirstBlock() (isDeferred bool) {
 // tryEnterDeferredBlock notes a wait for the disk, as SeekTogether would have.
 func (cursor *Cursor) tryEnterDeferredBlock() (isEntered bool) {
 	cursor.wasDeferred = false
-	return cursor.readMode == ReadBlocking && cursor.needsFileRead() && cursor.tryEnterChild()
+	return cursor.readMode.IsBlocking() && cursor.needsFileRead() && cursor.tryEnterChild()
 }
 
 // resumeInterleavedCursors ends the deferral of the cursors that begin within the earliest deferred block, and reports whether

@@ -5,17 +5,6 @@ import (
 	"sync/atomic"
 )
 
-// ReadMode says what a read may wait for. One that needs more fails with ErrWouldBlock.
-type ReadMode uint8
-
-// The read modes.
-const (
-	ReadBlocking    ReadMode = iota
-	ReadNonBlocking          // It reads the kernel's page cache, and has the disk start on what that lacks.
-	ReadCached               // It reads the block cache and small ranges of the kernel's, and never uses the disk.
-	readOnce                 // As ReadBlocking, but it adds nothing to any cache.
-)
-
 // blockReader reads blocks through a reusable window of one file.
 type blockReader struct {
 	window       []byte
@@ -44,7 +33,7 @@ func (reader *blockReader) fillWindow(table *Table, extent blockHandle, mode Rea
 	if mode != readOnce && table.index.containsBlock(extent) {
 		err = table.copyIndexBlock(reader.window, extent.offset, mode)
 	} else {
-		err = table.store.files.readAt(table.Number, reader.window, extent.offset, mode)
+		err = table.readAt(reader.window, extent.offset, mode)
 	}
 	if err != nil {
 		reader.resetWindow()
@@ -78,6 +67,11 @@ func (reader *blockReader) getStoredBlock(handle blockHandle) []byte {
 
 // readBlock returns a new block, ready to be cached.
 func (reader *blockReader) readBlock(table *Table, handle blockHandle, isIndex bool, mode ReadMode) (*block, error) {
+	if !reader.containsBlock(handle) { // The first attempt of a cold read allocates nothing.
+		if err := reader.fillWindow(table, handle, mode); err != nil {
+			return nil, err
+		}
+	}
 	loaded := &block{}
 	if err := reader.fillBlock(loaded, table, handle, isIndex, mode); err != nil {
 		return nil, err

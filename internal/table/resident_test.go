@@ -11,7 +11,8 @@ import (
 
 func TestCachedModeReadsOnlySmallResidentRangesOfOpenFiles(t *testing.T) {
 	system := memfs.New(rand.New(rand.NewPCG(0, 0)))
-	files := &NewStore(Options{FS: system, Directory: "/", MaxOpenFiles: 1}).files
+	table := &Table{store: NewStore(Options{FS: system, Directory: "/", MaxOpenFiles: 1}), Number: 1}
+	files := &table.store.files
 	content := make([]byte, 2*maxResidentReadBytes)
 	content[1] = 7
 	handle, err := system.Create(files.getPath(1))
@@ -23,7 +24,7 @@ func TestCachedModeReadsOnlySmallResidentRangesOfOpenFiles(t *testing.T) {
 	require.False(t, handle.IsResident(0, uncachedBytes))
 	readPrefix := func(byteCount int, mode ReadMode) error {
 		destination := make([]byte, byteCount)
-		err := files.readAt(1, destination, 0, mode)
+		err := table.readAt(destination, 0, mode)
 		if err == nil {
 			require.Equal(t, content[:byteCount], destination)
 		}

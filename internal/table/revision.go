@@ -215,8 +215,8 @@ func (table *Table) InspectFile() (hasPrevious, hasLater bool, _ error) {
 	// After a crash in TrimFile, the trailer remains. In a copy that was made during TrimFile, the first unused block does.
 	firstNewOffset, _ := binary.Varint(list.getKey(0))
 	var remains, zeros [recordHeaderBytes + footerTrailerBytes]byte
-	err = errors.Join(table.store.files.readAt(table.Number, remains[:recordHeaderBytes], firstNewOffset, readOnce),
-		table.store.files.readAt(table.Number, remains[recordHeaderBytes:], table.previousLength-footerTrailerBytes, readOnce))
+	err = errors.Join(table.readAt(remains[:recordHeaderBytes], firstNewOffset, readOnce),
+		table.readAt(remains[recordHeaderBytes:], table.previousLength-footerTrailerBytes, readOnce))
 	return remains != zeros, size > table.Length, err
 }
 

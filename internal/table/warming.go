@@ -91,7 +91,7 @@ func (table *Table) EstimateUncachedBytes() (byteCount int64) {
 	const sampleCount = 8
 	var sample [1]byte
 	for index := range int64(sampleCount) {
-		if table.store.files.readAt(table.Number, sample[:], table.Length*(2*index+1)/(2*sampleCount), ReadNonBlocking) != nil {
+		if table.readAt(sample[:], table.Length*(2*index+1)/(2*sampleCount), ReadNonBlocking) != nil {
 			byteCount += table.FileBytes / sampleCount
 		}
 	}

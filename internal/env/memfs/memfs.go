@@ -21,6 +21,8 @@ const DefaultCapacityBytes = 1 << 40
 
 // FS is an in-memory file system. It is safe for concurrent use.
 type FS struct {
+	// RunDirectRead, if it is set when a file is opened, gives that an env.DirectReader. It runs read later, and then done on the loop.
+	RunDirectRead func(read, done func())
 	// HasNoResidentPages makes IsResident false. It must not change while files are in use.
 	HasNoResidentPages bool
 

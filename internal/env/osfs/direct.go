@@ -14,12 +14,12 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 )
 
-// IOCB_CMD_PWRITE and IOCB_FLAG_RESFD.
-const aioCommandWrite, aioFlagSignalsEvent = 1, 1
+// IOCB_CMD_PREAD, IOCB_CMD_PWRITE and IOCB_FLAG_RESFD.
+const aioCommandRead, aioCommandWrite, aioFlagSignalsEvent = 0, 1, 1
 
 // aioRequest has the little-endian layout of the kernel's iocb.
 type aioRequest struct {
-	_                          uint64
+	data                       uint64
 	_, writeFlags              uint32
 	command, _                 uint16
 	descriptor                 uint32
@@ -27,12 +27,13 @@ type aioRequest struct {
 	flags, eventDescriptor     uint32
 }
 
-// DirectFS is the operating system's file system with files that implement env.DirectFile, through Linux AIO.
+// DirectFS is the operating system's file system with files that implement env.DirectFile and have an env.DirectReader, through Linux AIO.
 // It runs one direct write at a time. See journal/direct-log-writes.md.
 type DirectFS struct {
 	fileSystem
 	context         uintptr
 	eventDescriptor int
+	reads           readQueue
 
 	// mutex guards the write in progress, and is never held during I/O. done is nil if there is none.
 	mutex   sync.Mutex
@@ -49,8 +50,11 @@ func NewDirect() (*DirectFS, error) {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
 	system := &DirectFS{eventDescriptor: eventDescriptor}
+	if system.reads.eventDescriptor, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err != nil {
+		return nil, errors.Join(os.NewSyscallError("eventfd", err), unix.Close(eventDescriptor))
+	}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&system.context)), 0); errno != 0 {
-		return nil, errors.Join(os.NewSyscallError("io_setup", errno), unix.Close(eventDescriptor))
+		return nil, errors.Join(os.NewSyscallError("io_setup", errno), unix.Close(eventDescriptor), system.reads.close())
 	}
 	return system, nil
 }
@@ -58,18 +62,27 @@ func NewDirect() (*DirectFS, error) {
 // GetEventDescriptor returns a descriptor that is readable while the loop must call FinishWrite.
 func (system *DirectFS) GetEventDescriptor() int { return system.eventDescriptor }
 
-// FinishWrite runs the callback of the write in progress, if that has ended. It does not block.
-func (system *DirectFS) FinishWrite() {
+// collectEvents resets eventDescriptor, and returns the events of context in buffer, which has room for all. It does not block.
+func collectEvents(eventDescriptor int, context uintptr, buffer []aioEvent) []aioEvent {
 	var counter uint64
 	var timeout unix.Timespec
-	var event struct{ _, _, result, _ int64 }
-	// The kernel queues the event before it signals, so this order loses none.
-	_, _, _ = unix.RawSyscall(unix.SYS_READ, uintptr(system.eventDescriptor), uintptr(unsafe.Pointer(&counter)), unsafe.Sizeof(counter))
-	count, _, _ := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, system.context, 0, 1,
-		uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&timeout)), 0)
-	if count != 1 {
+	// The kernel queues an event before it signals, so this order loses none.
+	_, _, _ = unix.RawSyscall(unix.SYS_READ, uintptr(eventDescriptor), uintptr(unsafe.Pointer(&counter)), unsafe.Sizeof(counter))
+	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, context, 0, uintptr(len(buffer)),
+		uintptr(unsafe.Pointer(&buffer[0])), uintptr(unsafe.Pointer(&timeout)), 0)
+	if errno != 0 {
+		return nil
+	}
+	return buffer[:count]
+}
+
+// FinishWrite runs the callback of the write in progress, if that has ended. It does not block.
+func (system *DirectFS) FinishWrite() {
+	events := collectEvents(system.eventDescriptor, system.context, make([]aioEvent, 1))
+	if len(events) == 0 {
 		return
 	}
+	event := events[0]
 	system.mutex.Lock()
 	path, length, done := system.path, len(system.data), system.done
 	system.data, system.done = nil, nil
@@ -84,12 +97,16 @@ func (system *DirectFS) FinishWrite() {
 	}
 }
 
-// Close waits for the write in progress, whose callback never runs. The loop has stopped.
+// Close waits for the write and the reads in progress, whose callbacks never run. The loop and the tasks have stopped.
 func (system *DirectFS) Close() error {
-	if _, _, errno := unix.Syscall(unix.SYS_IO_DESTROY, system.context, 0, 0); errno != 0 {
+	return errors.Join(destroyContext(system.context), unix.Close(system.eventDescriptor), system.reads.close())
+}
+
+func destroyContext(context uintptr) error {
+	if _, _, errno := unix.Syscall(unix.SYS_IO_DESTROY, context, 0, 0); errno != 0 {
 		return os.NewSyscallError("io_destroy", errno)
 	}
-	return unix.Close(system.eventDescriptor)
+	return nil
 }
 
 // Create implements env.FS.
@@ -113,7 +130,7 @@ type directFile struct {
 	file
 	system   *DirectFS
 	openOnce sync.Once
-	// direct is a second handle with O_DIRECT. It is nil before the first direct write, and without direct I/O.
+	// direct is a second handle with O_DIRECT. It is nil before the first direct access, and without direct I/O.
 	direct *os.File
 }
 
@@ -121,8 +138,8 @@ type directFile struct {
 // log writes as on a disk. It needs Linux 6.6. See journal/reliable-tests.md.
 var UsesDirectWritesOnTmpfs bool
 
-// supportsDirectWrites asks for the alignment, because the kernel would report a wrong one only as a failed write.
-func (handle *directFile) supportsDirectWrites() bool {
+// supportsDirectAccess asks for the alignment, because the kernel would report a wrong one only as a failed write.
+func (handle *directFile) supportsDirectAccess() bool {
 	var mount unix.Statfs_t
 	if UsesDirectWritesOnTmpfs && unix.Fstatfs(int(handle.Fd()), &mount) == nil && mount.Type == unix.TMPFS_MAGIC {
 		return true // A tmpfs reports no alignment, and needs none.
@@ -133,9 +150,11 @@ func (handle *directFile) supportsDirectWrites() bool {
 }
 
 func (handle *directFile) openDirect() {
-	if handle.supportsDirectWrites() {
+	if handle.supportsDirectAccess() {
 		// The file may have been renamed since it was opened.
-		handle.direct, _ = os.OpenFile(fmt.Sprintf("/proc/self/fd/%d", handle.Fd()), os.O_WRONLY|unix.O_DIRECT, 0)
+		if opened, err := openFile(fmt.Sprintf("/proc/self/fd/%d", handle.Fd()), os.O_RDWR|unix.O_DIRECT); err == nil {
+			handle.direct = opened.(file).File
+		}
 	}
 }
 

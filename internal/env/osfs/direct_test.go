@@ -134,8 +134,8 @@ func TestTmpfsHasDirectWritesOnlyOnRequest(t *testing.T) {
 	require.NoError(t, err)
 	defer created.Close()
 	handle := &directFile{file: created.(file)}
-	require.True(t, handle.supportsDirectWrites())
+	require.True(t, handle.supportsDirectAccess())
 	t.Run("write", TestDirectWriteReplacesCachedContents)
 	UsesDirectWritesOnTmpfs = false
-	require.False(t, handle.supportsDirectWrites())
+	require.False(t, handle.supportsDirectAccess())
 }

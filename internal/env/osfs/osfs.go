@@ -98,7 +98,7 @@ func openFile(path string, flags int) (env.File, error) {
 		return nil, err
 	}
 	// An update of the access time waits for the file system's journal, even in TryReadAt. Only the file's owner may disable it.
-	_, _ = unix.FcntlInt(handle.Fd(), unix.F_SETFL, unix.O_NOATIME)
+	_, _ = unix.FcntlInt(handle.Fd(), unix.F_SETFL, flags&unix.O_DIRECT|unix.O_NOATIME)
 	return file{handle}, nil
 }
 

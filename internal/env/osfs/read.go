@@ -11,10 +11,15 @@ const readFlagDontCache = 0x80
 
 // IsResident implements env.File. It returns false before Linux 6.5.
 func (handle file) IsResident(offset, length int64) bool {
+	count, err := handle.countResidentPages(offset, length)
+	pageBytes := int64(os.Getpagesize())
+	return err == nil && count > (offset+length-1)/pageBytes-offset/pageBytes
+}
+
+func (handle file) countResidentPages(offset, length int64) (int64, error) {
 	var counts unix.Cachestat_t
 	err := unix.Cachestat(uint(handle.Fd()), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &counts, 0)
-	pageBytes := int64(os.Getpagesize())
-	return err == nil && int64(counts.Cache) > (offset+length-1)/pageBytes-offset/pageBytes
+	return int64(counts.Cache), err
 }
 
 // TryReadAt implements env.File.

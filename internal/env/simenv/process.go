@@ -234,6 +234,14 @@ func (process *Process) Submit(class env.TaskClass, task func()) {
 	})
 }
 
+// RunDirectRead is a memfs.FS.RunDirectRead with the latency and the stalls of env.TaskRead.
+func (process *Process) RunDirectRead(read, done func()) {
+	process.Submit(env.TaskRead, func() {
+		read()
+		process.Post(done)
+	})
+}
+
 // SetStalled holds or releases the tasks of class. Stalling env.TaskLog models a stalled disk.
 func (process *Process) SetStalled(class env.TaskClass, isStalled bool) {
 	process.isStalled[class] = isStalled

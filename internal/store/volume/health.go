@@ -91,6 +91,29 @@ func (file trackedFile) TryReadAt(destination []byte, offset int64) bool {
 	return file.File.TryReadAt(destination, offset)
 }
 
+func (file trackedFile) GetDirectReader() env.DirectReader {
+	defer file.system.StartOperation().FinishOperation()
+	if reader := file.File.GetDirectReader(); reader != nil {
+		return trackedReader{reader, file.system}
+	}
+	return nil
+}
+
+// trackedReader counts each read until it ends.
+type trackedReader struct {
+	reader env.DirectReader
+	system *FS
+}
+
+func (tracked trackedReader) PrepareRead(read *env.DirectRead) env.DirectReadQueue {
+	operation, done := tracked.system.StartOperation(), read.Done
+	read.Done = func(byteCount int) {
+		operation.FinishOperation()
+		done(byteCount)
+	}
+	return tracked.reader.PrepareRead(read)
+}
+
 func (file trackedFile) StartReadahead(offset, length int64) {
 	defer file.system.StartOperation().FinishOperation()
 	file.File.StartReadahead(offset, length)
