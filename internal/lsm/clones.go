@@ -118,12 +118,22 @@ func (cloner *cloner) getTemplatePath(reference *manifestpb.Table) string {
 	return filepath.Join(cloner.directory, table.Number(reference.Number).GetFileName())
 }
 
-// evictTemplate keeps the reads of clones cold, although they share the template's pages.
+// evictTemplate keeps the reads of clones cold, although they share the template's pages. An eviction interrupts all cores, so
+// it skips the files without any.
 func (cloner *cloner) evictTemplate() {
+	var files []*os.File
+	for _, reference := range cloner.references {
+		file, err := os.Open(cloner.getTemplatePath(reference))
+		if err != nil {
+			panic(err)
+		}
+		files = append(files, file)
+	}
 	for range time.Tick(cloneInterval) {
-		for _, reference := range cloner.references {
-			if file, err := os.Open(cloner.getTemplatePath(reference)); err == nil {
-				_, _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close() // The next round tries again.
+		for _, file := range files {
+			var counts unix.Cachestat_t
+			if unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &counts, 0) != nil || counts.Cache > 0 {
+				_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // The next round tries again.
 			}
 		}
 	}
