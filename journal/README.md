@@ -211,6 +211,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Performance runs before release 0.2.0, and of 853ecdd](past-performance-runs.md)
 - [Review of replication and the cutoff fence](replication-review.md)
 - [Contradictions in the manual](contradictions.md)
+- [A short manual, and its plot of latency against load](short-manual.md)
 - [Untried leads](untried-leads.md)
 
 ## Measurements
