@@ -87,6 +87,7 @@ type Client struct {
 	// The backlog behind rate limits has its own detector, so that it fails no call for another span.
 	overload, rateLimitOverload overloadDetector
 	cutoffs                     cutoffBatcher
+	cutoffDurations             durationMean
 	lookups                     routeLookups
 	// hasSessions spares a client without any a search of each context.
 	hasSessions atomic.Bool

@@ -9,16 +9,17 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 const (
 	// cutoffNodeCount is how many nodes may be asked for a cutoff, so that any two may be paused.
 	cutoffNodeCount = 3
-	// The others are asked once the first has sent nothing for cutoffSilenceTimeout, or no cutoff for
-	// cutoffHedgeDelay. The cutoff may cover the writes that are sent in the meantime.
-	cutoffSilenceTimeout = 5 * time.Millisecond
-	cutoffHedgeDelay     = 40 * time.Millisecond
+	// The others are asked after hedgeDurationFactor times the duration of recent cutoffs, within these bounds.
+	// The cutoff may cover the writes that are sent in the meantime.
+	minCutoffHedgeDelay, maxCutoffHedgeDelay = 5 * time.Millisecond, 40 * time.Millisecond
+	hedgeDurationFactor                      = 3
 )
 
 // GetTimestamp returns a cutoff at or above every write acknowledged in spans, and below every write
@@ -94,18 +95,25 @@ func (client *Client) sendTimestampRequest(ctx context.Context, query *pb.GetTim
 // waitForHedge returns nil once the answer of first is overdue, or the error of ctx.
 func (cutoff *cutoffRequest) waitForHedge(ctx context.Context, first *connection) error {
 	client := cutoff.client
-	hedgeTime := cutoff.startTime + min(cutoffHedgeDelay, client.options.CutoffTimeout/4)
-	for now := client.getTime(); now < hedgeTime && first.isConnected() && first.getSilence(now) < cutoffSilenceTimeout; {
-		if err := client.waitForDelay(ctx, cutoffSilenceTimeout); err != nil {
-			return err
-		}
-		now = client.getTime()
+	delay := min(max(hedgeDurationFactor*client.cutoffDurations.getMean(), minCutoffHedgeDelay), maxCutoffHedgeDelay, client.options.CutoffTimeout/4)
+	if now := client.getTime(); first.isConnected() && first.getSilence(now) < delay {
+		return client.waitForDelay(ctx, cutoff.startTime+delay-now)
 	}
 	return ctx.Err()
 }
 
-// selectCutoffNodes returns distinct nodes, by preference connected replicas of key's shard, and a follower
-// first. It returns one nil element if no node is usable.
+// durationMean is a moving average. It is safe for concurrent use.
+type durationMean struct{ nanoseconds atomic.Int64 }
+
+func (mean *durationMean) getMean() time.Duration { return time.Duration(mean.nanoseconds.Load()) }
+
+func (mean *durationMean) addSample(sample time.Duration) {
+	const weight = 4
+	mean.nanoseconds.Store(int64(mean.getMean()*(weight-1)+sample) / weight)
+}
+
+// selectCutoffNodes returns distinct nodes, by preference connected replicas of key's shard. Its leader is first, because
+// that node's polls share the packets of its read confirmations. It returns one nil element if no node is usable.
 func (client *Client) selectCutoffNodes(key []byte) (selected []*connection) {
 	client.routeMutex.RLock()
 	defer client.routeMutex.RUnlock()
@@ -114,6 +122,9 @@ func (client *Client) selectCutoffNodes(key []byte) (selected []*connection) {
 		if len(selected) < cutoffNodeCount && candidate.isResponsive(now) && !slices.Contains(selected, candidate) {
 			selected = append(selected, candidate)
 		}
+	}
+	if leader := client.connections[identity.NodeID(route.GetLeaderNodeId())]; leader.isConnected() {
+		addNode(leader)
 	}
 	for _, replica := range route.GetShard().GetReplicas() {
 		if candidate := client.connections[replica.GetNode()]; candidate.isConnected() {
@@ -141,9 +152,6 @@ func (client *Client) selectCutoffNodes(key []byte) (selected []*connection) {
 	if len(selected) == 0 {
 		return []*connection{nil}
 	}
-	if uint32(selected[0].node) == route.GetLeaderNodeId() && len(selected) > 1 && selected[1].isConnected() {
-		selected[0], selected[1] = selected[1], selected[0]
-	}
 	return selected
 }
 
@@ -167,6 +175,7 @@ func (cutoff *cutoffRequest) finish(response *pb.Response, err error) {
 		return
 	}
 	cutoff.cancel()
+	cutoff.client.cutoffDurations.addSample(min(cutoff.client.getTime()-cutoff.startTime, maxCutoffHedgeDelay))
 	// After a pause of this process, a response can be handled before the overdue timer.
 	if err == nil && cutoff.getRemainingTime() < 0 {
 		response, err = nil, cutoff.newTimeoutError("the answer arrived late")

@@ -93,8 +93,39 @@ func TestCutoffWithoutARouteDoesNotWaitForPausedNodes(t *testing.T) {
 				startTime := time.Now()
 				_, err := client.GetTimestamp(t.Context(), NewPrefixSpan([]byte("a")))
 				require.NoError(t, err)
-				require.LessOrEqual(t, time.Since(startTime), cutoffHedgeDelay)
+				require.LessOrEqual(t, time.Since(startTime), maxCutoffHedgeDelay)
 			}
 		})
 	}
+}
+
+func TestOnlyTheLeaderIsAskedForCutoffsThatTakeTheirUsualTime(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		var requestCounts [4]atomic.Int32
+		var cluster virtualCluster
+		cluster = startVirtualCluster(t, func(node uint32, _ *pb.Request) *pb.Response {
+			requestCounts[node].Add(1)
+			cluster.mutex.Unlock() // Virtual time stops while a goroutine waits for a mutex.
+			defer cluster.mutex.Lock()
+			time.Sleep(2 * minCutoffHedgeDelay)
+			return &pb.Response{GetTimestamp: &pb.GetTimestampResponse{Timestamp: testTimestamp}}
+		})
+		client := cluster.dial(t, Options{})
+		const cutoffCount = 10
+		countRequests := func() []int32 {
+			for range cutoffCount {
+				_, err := client.GetTimestamp(t.Context(), NewPrefixSpan([]byte("a")))
+				require.NoError(t, err)
+			}
+			time.Sleep(time.Second)
+			return []int32{requestCounts[1].Swap(0), requestCounts[2].Swap(0), requestCounts[3].Swap(0)}
+		}
+		require.NotContains(t, countRequests(), int32(0), "the first cutoffs are hedged")
+		require.Equal(t, []int32{cutoffCount, 0, 0}, countRequests())
+		cluster.electLeader(3)
+		client.routeMutex.Lock()
+		client.routes.Update(cluster.getRoutes()[0])
+		client.routeMutex.Unlock()
+		require.Equal(t, []int32{0, 0, cutoffCount}, countRequests())
+	})
 }
