@@ -70,6 +70,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [9,000 replicas on one node](idle-replicas.md)
 - [A follower that is slower than the load](lagging-followers.md)
 - [A returning node stalled the cluster](catch-up-bursts.md)
+- [A zone's return at peak load](zone-return.md)
 - [One election schedule](elections.md)
 - [The wait after a leader fails](failover-time.md)
 - [Why a killed node is silent for 60 ms](crash-detection.md)

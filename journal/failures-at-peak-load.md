@@ -32,7 +32,7 @@ Cells are the worst second's write p99 of the median generator, and the longest 
 
 The last build forgets a simultaneous stall, and has later rules of admission. A second run of 0.13.0 was lost with a machine that did not start.
 
-**A zone's return is worse than in 0.13.0,** in both runs. In the first, one surviving node held requests in its admission queue for 250 ms, for 2 s. The second was not traced.
+**A zone's return was worse than in 0.13.0,** in both runs. [Its catch-up was the cause](zone-return.md).
 
 ## Which pauses raise the timeout
 

@@ -7,6 +7,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/tombstone"
@@ -185,6 +186,7 @@ func (proposer *proposer) proposeEntry(data []byte) {
 	replica := proposer.replica
 	replica.raft.Propose(data)
 	replica.host.hedger.recordProposal(replica.leadership)
+	replica.host.catchUp.RecordProposal(len(data) + raft.EntryOverheadBytes)
 	for _, follower := range replica.leadership.followers {
 		follower.batch.AddEntry(len(data))
 	}

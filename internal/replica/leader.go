@@ -192,6 +192,9 @@ func (leadership *leadership) recordFollowerResponse(message *Message) {
 		follower.peer.Latencies[flow.Confirmation].IsLate = false // A lost reply is not repeated without further reads.
 		if latency.IsLate = false; follower.sampleIndex != 0 && response.Index >= follower.sampleIndex {
 			leadership.replica.host.hedger.latencies[flow.Append].RecordLatency(latency, follower.progressTime-follower.sampleTime)
+			if follower.sampleIndex >= leadership.replica.raft.GetCommitIndex() {
+				leadership.replica.host.catchUp.RecordCommit(follower.progressTime, follower.progressTime-follower.sampleTime)
+			}
 			follower.sampleIndex = 0
 		}
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica/flow"
@@ -116,7 +117,7 @@ func (leadership *leadership) sendAppend(follower *follower) bool {
 	}
 	if isUncached && firstIndex <= replica.state.AppliedIndex {
 		startTime := host.Loop.GetMonotonicTime()
-		if delay := host.backlog.GetDelay(startTime); delay > 0 {
+		if delay := leadership.getBacklogDelay(startTime); delay > 0 {
 			if host.throttledLeaders.addReplica(replica) {
 				host.stats.BacklogPauses++
 				host.Loop.Schedule(delay, func() { host.throttledLeaders.drainReplicas((*Replica).markChanged) })
@@ -125,6 +126,7 @@ func (leadership *leadership) sendAppend(follower *follower) bool {
 		}
 		defer func() {
 			host.backlog.RecordRead(startTime, host.Loop.GetMonotonicTime(), follower.NextIndex-firstIndex, host.Liveness.GetUtilization())
+			host.catchUp.RecordSend(startTime, replica.group.GetEntryBytes(firstIndex, follower.NextIndex))
 		}()
 	}
 	needsSnapshot, err := replica.raft.SendAppend(follower.Progress, maxEntryCount)
@@ -132,6 +134,18 @@ func (leadership *leadership) sendAppend(follower *follower) bool {
 		host.Listener.OnSnapshotNeeded(replica, follower.ID)
 	}
 	return err == nil // The log has reported an error.
+}
+
+// getBacklogDelay returns the time until a lagging follower may get more entries. A catch-up that commits wait for is not paced by their latency.
+func (leadership *leadership) getBacklogDelay(now time.Duration) time.Duration {
+	replica := leadership.replica
+	delay := replica.host.backlog.GetDelay(now)
+	if leadership.hasQuorumOf(func(follower *follower) bool {
+		return replica.isLive(follower.ID) && !replica.group.IsUncached(follower.MatchIndex+1)
+	}) {
+		delay = max(delay, replica.host.catchUp.GetDelay(now))
+	}
+	return delay
 }
 
 // prefetchEntries reports whether an append from firstIndex needs no disk read. Otherwise the leader continues after one.
