@@ -9,6 +9,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/store/diskspace"
 	"github.com/wilvane/tidemark/internal/transport"
@@ -65,9 +66,21 @@ func TestRestartedPrimaryGetsNoLeadershipBack(t *testing.T) {
 	require.Equal(t, 3, fleet.countServingNodes(requestCounts))
 	fleet.restartNodes(primary)
 	clear(fleet.isCutOff)
-	initialMoveCount := fleet.sumStats(getMoveCount)
+	initialLeaders, initialDescriptors := fleet.listLeaders(), fleet.listDescriptors()
 	transferCount := fleet.runPhase("return", func() { fleet.world.RunFor(30 * time.Second) })
-	require.LessOrEqual(t, transferCount, int(fleet.sumStats(getMoveCount)-initialMoveCount), "only a shard that moves to another cell changes its leader")
+	var movedIDs, transferredIDs []identity.ShardID
+	leaders := fleet.listLeaders()
+	for index, descriptor := range fleet.listDescriptors() {
+		id := descriptor.GetShardID()
+		if !slices.Equal(placement.GetVoters(descriptor), placement.GetVoters(initialDescriptors[index])) {
+			movedIDs = append(movedIDs, id)
+		}
+		if leaders[id] != initialLeaders[id] {
+			transferredIDs = append(transferredIDs, id)
+		}
+	}
+	require.Subset(t, movedIDs, transferredIDs, "only a shard whose voters have changed may change its leader")
+	require.LessOrEqual(t, transferCount, len(transferredIDs), "a shard has changed its leader more than once")
 	require.Zero(t, primary.countLeaderships())
 }
 

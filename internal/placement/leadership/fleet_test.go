@@ -55,12 +55,17 @@ func TestBurstSpreadsEachCellWithinASecond(t *testing.T) {
 	for _, shardsPerNode := range []int{8, 75} {
 		model := newSettledModel(30, shardsPerNode, nil, 1)
 		assert.Equal(t, 1.0, model.getHighestShare())
-		model.measure(5, time.Second)
+		assert.InDelta(t, 0, model.measure(5, time.Second).saturatedShare, 0.201, "a primary resigns after two samples of 100 ms")
 		assert.Less(t, model.getHighestShare(), 0.45)
 		assert.Zero(t, model.measure(5, 10*time.Second).saturatedShare)
 		model.measure(1, time.Minute)
 		assert.Equal(t, 1.0, model.getHighestShare())
 	}
+}
+
+func TestBurstUpToTheNormalLoadFillsNoLoop(t *testing.T) {
+	model := newSettledModel(30, 8, nil, 0.2)
+	assert.Zero(t, model.measure(1, time.Minute).saturatedShare)
 }
 
 func TestBusyCellIsSpreadWhileItsHostsStealTime(t *testing.T) {
