@@ -31,11 +31,14 @@ func (cluster *testCluster) getLeaderReplica(key string) *replica.Replica {
 }
 
 func TestStepsOfPlainCrossShardWritesShareEntries(t *testing.T) {
-	const writeCount = 20
+	const rareWriteCount, writeCount = 10, 20                            // The first writes show the participant that their steps are frequent.
 	cluster, homeLeader := startBatchingCluster(t, 300*time.Millisecond) // A tick is 100 ms.
-	homeIndex, participantIndex := cluster.getLeaderReplica("a").GetState().AppliedIndex, cluster.getLeaderReplica("z").GetState().AppliedIndex
+	var homeIndex, participantIndex uint64
 	var waits []func() *pb.Response
-	for index := range writeCount {
+	for index := range rareWriteCount + writeCount {
+		if index == rareWriteCount {
+			homeIndex, participantIndex = cluster.getLeaderReplica("a").GetState().AppliedIndex, cluster.getLeaderReplica("z").GetState().AppliedIndex
+		}
 		waits = append(waits, cluster.startRequest(homeLeader, newPuts(fmt.Sprint("a", index), fmt.Sprint("z", index))))
 		cluster.world.RunFor(2 * time.Millisecond)
 	}
@@ -45,8 +48,8 @@ func TestStepsOfPlainCrossShardWritesShareEntries(t *testing.T) {
 	cluster.waitUntil(func() bool { return !cluster.getLeaderReplica("a").GetState().HasUnresolvedWrites() })
 	// Each step spans at most two batches, and each Decide needs an entry.
 	require.LessOrEqual(t, cluster.getLeaderReplica("z").GetState().AppliedIndex-participantIndex, uint64(4))
-	require.LessOrEqual(t, cluster.getLeaderReplica("a").GetState().AppliedIndex-homeIndex, uint64(writeCount+4))
-	require.Len(t, cluster.scanTimestamps(homeLeader), 2*writeCount+2)
+	require.LessOrEqual(t, cluster.getLeaderReplica("a").GetState().AppliedIndex-homeIndex, uint64(rareWriteCount+writeCount+4))
+	require.Len(t, cluster.scanTimestamps(homeLeader), 2*(rareWriteCount+writeCount)+2)
 }
 
 func TestBlockedReadDoesNotWaitForTheBatchOfAResolution(t *testing.T) {
@@ -73,13 +76,27 @@ func TestBlockedReadDoesNotWaitForTheBatchOfAResolution(t *testing.T) {
 }
 
 func TestAwaitedStepsWaitOnlyForATick(t *testing.T) {
-	const batchInterval = 600 * time.Millisecond
+	const batchInterval, writeCount = 600 * time.Millisecond, 20
+	cluster, homeLeader := startBatchingCluster(t, batchInterval)
+	participantLeader, _ := cluster.findLeader("z")
+	cluster.requireSuccess(participantLeader, newPuts("z"))
+	cluster.requireSuccess(participantLeader, newPuts("z")) // A batch interval has just begun.
+	for index := range writeCount {
+		cluster.startRequest(homeLeader, newPuts("a", fmt.Sprint("z", index)))
+		cluster.world.RunFor(2 * time.Millisecond)
+	}
+	cluster.world.RunFor(batchInterval/2 - writeCount*2*time.Millisecond)
+	require.Len(t, cluster.getLeaderReplica("z").GetState().Prepared, writeCount)
+}
+
+func TestRarePrepareWaitsForNoTick(t *testing.T) {
+	const batchInterval = 600 * time.Millisecond // A tick is 200 ms.
 	cluster, homeLeader := startBatchingCluster(t, batchInterval)
 	participantLeader, _ := cluster.findLeader("z")
 	cluster.requireSuccess(participantLeader, newPuts("z"))
 	cluster.requireSuccess(participantLeader, newPuts("z")) // A batch interval has just begun.
 	cluster.startRequest(homeLeader, newPuts("a", "z"))
-	cluster.world.RunFor(batchInterval / 2)
+	cluster.world.RunFor(batchInterval / 10)
 	require.NotEmpty(t, cluster.getLeaderReplica("z").GetState().Prepared)
 }
 

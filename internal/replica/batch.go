@@ -62,6 +62,16 @@ func (replica *Replica) scheduleBatch(urgency Urgency) {
 	}
 }
 
+// expediteStep returns the urgency of a Prepare or Decide, both of which a client waits for. A rare Prepare gets its own entry,
+// so that its answer usually finds the write still in the home shard's batch. Other steps close all batches at the next tick.
+func (host *Host) expediteStep(isPrepare bool) Urgency {
+	if isPrepare && host.prepareRate.RecordStep(host.Loop.GetCycleTime()) {
+		return DueNow
+	}
+	host.Loop.ExpediteBatch()
+	return DueWithBatch
+}
+
 // FindBatchedWrite returns the cross-shard write id if the leader has accepted it, and has not made its entry. Otherwise it returns nil.
 func (replica *Replica) FindBatchedWrite(id tombstone.RequestID) *pb.WriteRequest {
 	if leadership := replica.leadership; leadership != nil && leadership.proposer.unapplied.containsID(id) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/replica/flow"
 )
 
 const (
@@ -17,6 +18,7 @@ const (
 // hostQueues is the work that waits for a phase of the cycle or for a timer.
 type hostQueues struct {
 	batchingLeaders replicaQueue
+	prepareRate     flow.StepRate
 	// throttledLeaders wait for the backlog's limit.
 	throttledLeaders  replicaQueue
 	deferringReplicas [deferralPhaseCount]replicaQueue
