@@ -15,6 +15,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [A cross-shard write in two log rounds](two-round-commit.md)
 - [Cheaper writes across shards](cross-shard-cost.md)
 - [One long tick instead of a short one at each hop](arrival-driven-cycles.md)
+- [A cross-shard commit in one round](one-round-commit.md)
 
 ## Purges and erasure
 

@@ -122,7 +122,7 @@ That saves 2%, and only where clocks differ. Jitter made a fifth of the ticks ea
 The commit timestamp would be the highest of the prepare timestamps, so the home shard could promise no read a later commit, and could install nothing until a second entry.
 Its reads would wait from the write's entry until that one. A policy imposed that wait on today's protocol. With 1% across shards on 18 nodes it did not show. With 25% on 21 machines,
 the 95th percentile of a read rose from 31-34 ms to 41, in one run. The share of waiting reads grows with the cluster's rate on a channel, and [once set the p99](reads-and-prepared-writes.md) at 250,000 rows/s.
-The round would save about 5 of 25 ms, because the floor poll must then follow it. No model was written.
+The round would save about 5 of 25 ms, because the floor poll must then follow it. It has since been [modelled and measured](one-round-commit.md).
 
 ## Interactions
 

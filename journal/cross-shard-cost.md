@@ -76,7 +76,7 @@ remedy is the larger shard: the same load takes 2.23 cores instead of 3.06. Only
 
 ## Not built: one parallel round
 
-The write would be committed once every part is prepared, at the highest prepare timestamp. This is reasoned, not modelled.
+The write would be committed once every part is prepared, at the highest prepare timestamp. This was reasoned; it has since been [modelled and measured](one-round-commit.md).
 
 - The home leader that has answered nobody may still log an abort. A successor may not: it must learn every part's first timestamp, without renewing it, or have a participant log a refusal.
 - The timestamp is known only after the round, so the floor poll must follow it instead of overlapping `Decide`. The answer then takes the hop to the participant, a batch, a commit, the hop back and the poll.
