@@ -5,9 +5,6 @@ package oneround
 import (
 	"slices"
 	"testing"
-
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 )
 
 // One write has a key on each shard. The child's key is on the home shard until a split. A command is stamped and
@@ -315,7 +312,9 @@ func (expansion *expansion) addDecisionSteps(leader leaderState, isPrepared bool
 	}
 	mayTimeOut := !expansion.isOneRound || leader.hasLoggedWrite || expansion.defect == successorAbortsOnTime
 	if leader.commitTimestamp == 0 && (leader.hasStoppedPreparing || mayTimeOut) {
-		addStep("log abort", func(next *state, leader *leaderState) { next.decision, leader.hasStoppedPreparing = abortedDecision, true })
+		addStep("log abort", func(next *state, leader *leaderState) {
+			next.decision, leader.hasStoppedPreparing = abortedDecision, true
+		})
 	}
 	switch {
 	case expansion.isOneRound && leader.commitTimestamp != 0:
@@ -397,9 +396,9 @@ func TestBothProtocolsAreSafe(t *testing.T) {
 	for _, isOneRound := range []bool{true, false} {
 		result := searchStates(protocol{isOneRound: isOneRound})
 		t.Logf("isOneRound=%t: %d states", isOneRound, result.stateCount)
-		require.Empty(t, result.violation, "steps: %q", result.steps)
-		require.True(t, result.hasResolvedWrite)
-		require.Equal(t, isOneRound, result.hasEarlyAnswer)
+		if result.violation != "" || !result.hasResolvedWrite || result.hasEarlyAnswer != isOneRound {
+			t.Errorf("isOneRound=%t: %+v, expected no violation, a resolved write and hasEarlyAnswer=%[1]t", isOneRound, result)
+		}
 	}
 }
 
@@ -415,7 +414,9 @@ func TestEachDefectViolatesAnInvariant(t *testing.T) {
 		for _, removed := range defectsByProtocol[isOneRound] {
 			result := searchStates(protocol{isOneRound, removed})
 			t.Logf("isOneRound=%t, %s: %s after %q", isOneRound, removed, result.violation, result.steps)
-			assert.NotEmpty(t, result.violation, "isOneRound=%t, %s", isOneRound, removed)
+			if result.violation == "" {
+				t.Errorf("isOneRound=%t, %s: no violation in %d states", isOneRound, removed, result.stateCount)
+			}
 		}
 	}
 }

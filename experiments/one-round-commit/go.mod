@@ -1,0 +1,3 @@
+module oneround
+
+go 1.24
