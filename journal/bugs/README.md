@@ -28,6 +28,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A backup brought back the rows that an import had undone](backup-restores-undone-rows.md) | fixed |
 | [The wait for change files made an erasure late that an outage had left in time](backup-wait-misses-erasure-deadline.md) | fixed |
 | [A bad sector under a read, a snapshot or a precondition stops the node](bad-sector-exit.md) | partly fixed |
+| [A split for balance divided a hot channel, so all of its pages crossed shards](balance-split-divides-hot-channel.md) | fixed |
 | [The ballast frees nothing once root has filled an ext4 volume](ballast-lost-to-reserved-blocks.md) | open |
 | [A base that followed a purge stored purged keys](base-stores-purged-keys.md) | fixed |
 | [A base of a healthy shard waits for its unresolved writes](base-waits-for-unresolved-write.md) | partly fixed |

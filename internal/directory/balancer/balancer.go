@@ -129,8 +129,8 @@ func (balancer *Balancer) splitBySize(shards []store.ReplicaInfo) {
 		balancer.nextSizeSplitTimes[shardID], balancer.splitting[shardID] = now+sizeSplitInterval, true
 		balancer.options.Store.FindSplitKey(shardID, func(key []byte) {
 			delete(balancer.splitting, shardID)
-			// Balance alone is not worth turning a busy channel's writes into two-phase commits.
-			if len(key) > 0 && (uint64(replica.Bytes) > balancer.GetSplitBytes() || !balancer.options.Store.GetRequestSampler(shardID).DividesRequests(key)) {
+			// Balance alone is not worth making a busy channel's requests cross shards.
+			if len(key) > 0 && (uint64(replica.Bytes) > balancer.GetSplitBytes() || !balancer.options.Store.GetRequestSampler(shardID).DividesKeyGroups(key)) {
 				balancer.splitNearKey(shardID, key, splitBySize)
 			}
 		})

@@ -33,6 +33,7 @@ type requestExtent struct {
 	lowest, highest []byte
 	// sequence is the request's position among the shard's.
 	sequence uint64
+	isWrite  bool
 }
 
 // Sampler counts a shard's requests and remembers the extents of some.
@@ -70,7 +71,7 @@ func (sampler *Sampler) addSample(index uint64, key []byte, request *pb.Request)
 		index, sampler.extents = uint64(len(sampler.extents)), append(sampler.extents, requestExtent{})
 	}
 	sample := &sampler.extents[index%sampleCount]
-	sample.sequence = sampler.requestCount
+	sample.sequence, sample.isWrite = sampler.requestCount, request.Write != nil
 	highest := key
 	for _, mutation := range request.Write.GetMutations() {
 		if bytes.Compare(mutation.Key, highest) > 0 {
@@ -96,7 +97,7 @@ func (sampler *Sampler) FindSplitKey() (best []byte) {
 	for index := minSideSampleCount; index <= len(extents)-minSideSampleCount; index++ {
 		key := findSeparator(extents[index-1].lowest, extents[index].lowest)
 		sideCount := min(index, len(extents)-index, evenSideSampleCount)
-		if key != nil && !sampler.DividesRequests(key) && (sideCount > bestSideCount || (sideCount == bestSideCount && len(key) < len(best))) {
+		if key != nil && !sampler.dividesRequests(key) && (sideCount > bestSideCount || (sideCount == bestSideCount && len(key) < len(best))) {
 			best, bestSideCount = key, sideCount
 		}
 	}
@@ -110,15 +111,35 @@ func (sampler *Sampler) FindSplitKey() (best []byte) {
 	return best
 }
 
-// DividesRequests reports whether a split at key would make many recent requests cross shards.
-func (sampler *Sampler) DividesRequests(key []byte) bool {
-	dividedCount := 0
+// dividesRequests reports whether a split at key would make many recent requests cross shards.
+func (sampler *Sampler) dividesRequests(key []byte) bool {
+	return sampler.hasManySamples(func(extent requestExtent) bool { return extent.isDividedBy(key) })
+}
+
+// DividesKeyGroups is dividesRequests, but also counts a write whose keys share a prefix of key. That prefix is typically a channel, whose
+// writes only append, but whose reads would cross shards. The samples may have no reads, as during a backfill.
+func (sampler *Sampler) DividesKeyGroups(key []byte) bool {
+	return sampler.hasManySamples(func(extent requestExtent) bool {
+		separator := findSeparator(extent.lowest, extent.highest)
+		if !extent.isWrite || len(separator) <= 1 {
+			return extent.isDividedBy(key)
+		}
+		return len(key) >= len(separator) && bytes.HasPrefix(key, separator[:len(separator)-1])
+	})
+}
+
+func (extent requestExtent) isDividedBy(key []byte) bool {
+	return bytes.Compare(extent.lowest, key) < 0 && bytes.Compare(extent.highest, key) >= 0
+}
+
+func (sampler *Sampler) hasManySamples(isCounted func(requestExtent) bool) bool {
+	count := 0
 	for _, extent := range sampler.extents {
-		if bytes.Compare(extent.lowest, key) < 0 && bytes.Compare(extent.highest, key) >= 0 {
-			dividedCount++
+		if isCounted(extent) {
+			count++
 		}
 	}
-	return dividedCount*sampleCount > maxDividedSampleCount*len(sampler.extents)
+	return count*sampleCount > maxDividedSampleCount*len(sampler.extents)
 }
 
 // findSeparator returns the shortest prefix of upper that is above lower, or nil if they are equal.

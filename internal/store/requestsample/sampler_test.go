@@ -46,3 +46,19 @@ func TestFewLargeBatchesSufficeForASplitKey(t *testing.T) {
 	require.Greater(t, splitKey, string(tuple.MustPack(1, 10)))
 	require.Less(t, splitKey, string(tuple.MustPack(1, 30)))
 }
+
+func TestKeyAmongAChannelsOlderRowsDividesItsKeyGroup(t *testing.T) {
+	var sampler Sampler
+	for sequence := range 1000 {
+		write := &pb.WriteRequest{Mutations: []*pb.Mutation{
+			{Key: tuple.MustPack(1, 7, "message", sequence)}, {Key: tuple.MustPack(1, 7, "unread", sequence)},
+		}}
+		sampler.RecordRequest(write.GetHomeKey(), &pb.Request{Write: write})
+	}
+	olderRow := tuple.MustPack(1, 7, "message", 100)
+	require.False(t, sampler.dividesRequests(olderRow))
+	require.True(t, sampler.DividesKeyGroups(olderRow))
+	for _, channel := range []int{7, 8} {
+		require.False(t, sampler.DividesKeyGroups(tuple.MustPack(1, channel)), "the start of channel %d", channel)
+	}
+}
