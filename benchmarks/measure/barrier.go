@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // joinTimeout limits the time between the starts of the command on the first machine and on the last.
-const joinTimeout = 2 * time.Minute
+const joinTimeout = 5 * time.Minute
 
 // barrier keeps the commands of --machines in step, through connections to the first machine.
 // A command that ends closes its connections, which fails the next wait of all others.
@@ -68,6 +69,10 @@ func (barrier *barrier) gatherResults(load *loadResult) (hasFailure bool, err er
 			return false, barrier.describeError(index, err)
 		}
 		load.Machines, load.Intervals = append(load.Machines, other.Machines...), append(load.Intervals, other.Intervals...)
+		if load.Files == nil {
+			load.Files = map[string][]byte{}
+		}
+		maps.Copy(load.Files, other.Files)
 	}
 	hasFailure = load.hasFailure()
 	for index, connection := range barrier.connections {

@@ -13,6 +13,9 @@ import (
 	"github.com/wilvane/tidemark/internal/local"
 )
 
+// certificatesVariable gives mutual TLS to the commands of tidemark, which inherit it.
+const certificatesVariable = "TIDEMARK_CERTS_DIR"
+
 // node is a member of the measured cluster. Only one that this command started has a process ID and a data directory.
 type node struct {
 	Address       string `json:"address"`
@@ -30,7 +33,7 @@ func (run *run) callCluster(ctx context.Context, result any, arguments ...string
 }
 
 func (run *run) connectToCluster(ctx context.Context) (err error) {
-	run.connectionFlags, run.certificateDirectory = []string{"--endpoints=" + run.endpoints}, os.Getenv("TIDEMARK_CERTS_DIR")
+	run.connectionFlags, run.certificateDirectory = []string{"--endpoints=" + run.endpoints}, os.Getenv(certificatesVariable)
 	// Only the first command samples the nodes.
 	if run.generatorIndex == 0 {
 		run.nodes, err = run.listNodes(ctx)

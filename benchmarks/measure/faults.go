@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"log"
 	"os"
 	"os/exec"
 	"strings"
@@ -52,6 +53,19 @@ var faults = map[string]fault{
 		}
 		return steps
 	}()},
+	// A lost machine is silent, and returns after a reboot.
+	"machine": {16 * time.Second, []faultStep{
+		{0, "lose a machine", selectMachines(3, 3), (*nodeProcess).pauseProcess},
+		{8 * time.Second, "reboot it", selectMachines(3, 3), (*nodeProcess).killWithWitness},
+		{8 * time.Second, "start", selectMachines(3, 3), (*nodeProcess).startProcess},
+	}},
+	"upgrade": {62 * time.Second, func() (steps []faultStep) {
+		for index := range 2 * zoneCount {
+			isTarget := func(machineIndex int) bool { return machineIndex%(2*zoneCount) == index/2+index%2*zoneCount }
+			steps = append(steps, faultStep{time.Duration(8*index) * time.Second, "upgrade half a zone", isTarget, (*nodeProcess).upgradeProcess})
+		}
+		return append(steps, faultStep{50 * time.Second, "finalize", selectMachines(0, 0), (*nodeProcess).finalizeUpgrade})
+	}()},
 	"restart": {20 * time.Second, []faultStep{
 		{0, "kill all", isAnyMachine, (*nodeProcess).killProcess}, {time.Second, "start", isAnyMachine, (*nodeProcess).startProcess},
 	}},
@@ -91,7 +105,11 @@ func (run *run) injectFaults(ctx context.Context, process *nodeProcess, startTim
 
 // nodeProcess is the node of one machine.
 type nodeProcess struct {
-	newCommand func() *exec.Cmd
+	executable, upgradeExecutable string
+	newCommand                    func() *exec.Cmd
+	callCluster                   func(arguments ...string) error
+	// reportedLogBytes is the length of the node's log at the end of the previous step.
+	reportedLogBytes int
 	// command is nil while the node is killed.
 	command *exec.Cmd
 }
@@ -111,6 +129,21 @@ func (process *nodeProcess) pauseProcess() error {
 
 func (process *nodeProcess) resumeProcess() error {
 	return process.command.Process.Signal(syscall.SIGCONT)
+}
+
+// upgradeProcess stops the node as a service manager does, and starts upgradeExecutable.
+func (process *nodeProcess) upgradeProcess() error {
+	err := errors.Join(process.command.Process.Signal(syscall.SIGTERM), process.command.Wait())
+	process.executable, process.command = process.upgradeExecutable, nil
+	return errors.Join(err, process.startProcess())
+}
+
+// finalizeUpgrade only logs a failure, so that the run still reports the upgrade's calls.
+func (process *nodeProcess) finalizeUpgrade() error {
+	if err := process.callCluster("upgrade", "finalize", "--yes"); err != nil {
+		log.Print(err)
+	}
+	return nil
 }
 
 // killProcess fails if the node has exited by itself.

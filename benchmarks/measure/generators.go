@@ -27,6 +27,8 @@ type generatorMachine struct {
 	Probes  probe.Samples      `json:"probes"`
 	// Seconds is the progress of the first generator.
 	Seconds []progressSecond `json:"seconds"`
+	// Usage has the CPU times of the whole machine during the measured time.
+	Usage nodeInterval `json:"usage"`
 }
 
 // loadResult describes one load.
@@ -34,6 +36,8 @@ type loadResult struct {
 	Machines []generatorMachine `json:"machines"`
 	// Intervals has one element for each node that answered at both ends of the measured time.
 	Intervals []nodeInterval `json:"intervals"`
+	// Files has the logs, traces and profiles of a --step, by name.
+	Files map[string][]byte `json:"files,omitempty"`
 }
 
 func (load *loadResult) listReports() (reports []*workload.Report) {
@@ -76,7 +80,7 @@ func (run *run) listGeneratorCommands(processCount int, flags []string) (command
 	for offset := range processCount {
 		index := run.generatorIndex*processCount + offset
 		commands = append(commands, slices.Concat([]string{
-			generator, "workload", "run", "--output=json", fmt.Sprint("--skip-cpu=", index > 0 || len(run.faultNames) > 0),
+			generator, "workload", "run", "--output=json", fmt.Sprint("--skip-cpu=", index > 0 || len(run.faultNames)+len(run.stepFlags) > 0),
 			fmt.Sprint("--shards=", shardCount), fmt.Sprint("--clients=", max(1, run.clientCount/totalCount)),
 			fmt.Sprint("--generator-count=", totalCount), fmt.Sprint("--generator-index=", index),
 		}, run.connectionFlags, run.getTrafficFlags(processCount), flags))
@@ -99,7 +103,13 @@ func (run *run) measureLoad(ctx context.Context) (*loadResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	sampleNodes := func() { sampler.sampleNodes(ctx) }
+	var usage []nodeSample
+	sampleNodes := func() {
+		sampler.sampleNodes(ctx)
+		if values := map[string]float64{}; addProcessCounters(values, os.Getpid()) == nil {
+			usage = append(usage, nodeSample{time.Now(), values})
+		}
+	}
 	watcher := &progressWatcher{onStart: []func(){sampleNodes}, onEnd: []func(){sampleNodes}, startTime: time.Now().Add(run.warmUp)}
 	stopProbes := func() (samples probe.Samples) { return samples }
 	if run.printsTimeTable {
@@ -110,6 +120,9 @@ func (run *run) measureLoad(ctx context.Context) (*loadResult, error) {
 	load, err := run.runGenerators(ctx, watcher, run.listGeneratorCommands(run.processCount, run.getTimeFlags())...)
 	if samples := stopProbes(); load != nil {
 		load.Intervals, load.Machines[0].Probes, load.Machines[0].Seconds = sampler.listIntervals(), samples, watcher.seconds
+		if len(usage) == 2 {
+			load.Machines[0].Usage = subtractSamples("", usage[0], usage[1])
+		}
 	}
 	return load, err
 }
@@ -194,8 +207,9 @@ func (run *run) keepFailureReport(files map[string][]byte) error {
 // mergeReports sums the generators' rates and counts. Each latency is the slowest generator's, which bounds that of all calls.
 func (load *loadResult) mergeReports() *workload.Report {
 	reports := load.listReports()
-	merged := &workload.Report{Feed: reports[0].Feed}
+	merged := &workload.Report{}
 	for _, report := range reports {
+		merged.Feed = cmp.Or(merged.Feed, report.Feed)
 		merged.RowsPerSecond += report.RowsPerSecond
 		merged.CallsPerSecond += report.CallsPerSecond
 		merged.RowsPerRead += report.RowsPerRead / float64(len(reports))
@@ -205,6 +219,9 @@ func (load *loadResult) mergeReports() *workload.Report {
 		merged.ServerCores = max(merged.ServerCores, report.ServerCores)
 		merged.WriteP50Ms, merged.WriteP99Ms = max(merged.WriteP50Ms, report.WriteP50Ms), max(merged.WriteP99Ms, report.WriteP99Ms)
 		merged.ReadP50Ms, merged.ReadP99Ms = max(merged.ReadP50Ms, report.ReadP50Ms), max(merged.ReadP99Ms, report.ReadP99Ms)
+	}
+	if merged.ServerCores == 0 && len(load.Intervals) > 0 {
+		merged.ServerCores = sumIntervals(load.Intervals).getRate(cpuMetric)
 	}
 	if merged.ServerCores > 0 {
 		merged.RowsPerCoreSecond, merged.CPUMicrosecondsPerCall = merged.RowsPerSecond/merged.ServerCores, 1e6*merged.ServerCores/merged.CallsPerSecond

@@ -37,6 +37,7 @@ var (
 		return 1000 * interval.Increases["store_log_sync_time_seconds"] / interval.Increases["store_log_sync_count"]
 	}}
 	runQueue    = newRateFigure("Waiting for a core: runnable threads", runQueueCounter, 1)
+	busyShare   = newShareFigure("The whole machine is busy, in %", busyCounter)
 	stolenShare = newShareFigure("Waiting for the host: stolen time, in %", stealCounter)
 )
 

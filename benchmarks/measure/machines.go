@@ -43,10 +43,10 @@ func getListenAddress(address string) string {
 	return net.JoinHostPort("0.0.0.0", port)
 }
 
-// measureOnMachines runs this machine's part of a measurement. Only the first machine returns a result.
-func (run *run) measureOnMachines(ctx context.Context, barrier *barrier, temporaryDirectory string) (*loadResult, error) {
+// measureOnMachines runs this machine's part of a measurement.
+func (run *run) measureOnMachines(ctx context.Context, barrier *barrier, temporaryDirectory string, report reportFunc) error {
 	run.endpoints = strings.Join(run.machines[:min(5, run.nodeCount)], ",")
-	run.connectionFlags = []string{"--endpoints=" + run.endpoints}
+	run.connectionFlags, run.certificateDirectory = []string{"--endpoints=" + run.endpoints}, os.Getenv(certificatesVariable)
 	for _, address := range run.machines[:run.nodeCount] {
 		run.probeAddresses = append(run.probeAddresses, addToPort(address, probePortOffset))
 	}
@@ -54,43 +54,30 @@ func (run *run) measureOnMachines(ctx context.Context, barrier *barrier, tempora
 	if run.machineIndex < run.nodeCount {
 		runPart = run.serveOnMachine
 	}
-	load, err := runPart(ctx, barrier, temporaryDirectory)
-	if load == nil {
-		return nil, err
+	if err := runPart(ctx, barrier, temporaryDirectory, report); err != nil {
+		return err
 	}
 	// No node of the next run may meet one of this run.
-	if err = errors.Join(err, barrier.waitForMachines()); !barrier.isFirst {
-		return nil, err
-	}
-	if violationCount := load.mergeReports().ViolationCount; violationCount > 0 {
-		err = errors.Join(err, fmt.Errorf("the checkers found %d violations", violationCount))
-	}
-	return load, err
+	return barrier.waitForMachines()
 }
 
-// The machines wait for each other after the nodes have started, after the cluster's creation, after the preload and after the clones.
-const preparationStepCount = 4
+// The machines wait for each other after the nodes have started, after the cluster's creation and after the preload.
+const preparationStepCount = 3
 
-func (run *run) generateOnMachine(ctx context.Context, barrier *barrier, temporaryDirectory string) (*loadResult, error) {
+func (run *run) generateOnMachine(ctx context.Context, barrier *barrier, temporaryDirectory string, report reportFunc) error {
 	for _, runStep := range [preparationStepCount]func() error{
 		func() error { return nil },
 		func() error { return run.createCluster(ctx) },
 		func() error { return run.prepareCluster(ctx, temporaryDirectory) },
-		func() error { return nil },
 	} {
 		if err := runStep(); err != nil {
-			return nil, err
+			return err
 		}
 		if err := barrier.waitForMachines(); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	load, err := run.measureLoad(ctx)
-	if load == nil {
-		return nil, err
-	}
-	_, gatherError := barrier.gatherResults(load)
-	return load, errors.Join(err, gatherError)
+	return run.measureSteps(barrier, func(step *stepRun) (*loadResult, error) { return step.generateStep(ctx, barrier) }, report)
 }
 
 // createCluster acts on the first generator. It splits the shards only once all nodes have joined.
@@ -116,63 +103,32 @@ func (run *run) createCluster(ctx context.Context) error {
 	}
 }
 
-func (run *run) serveOnMachine(ctx context.Context, barrier *barrier, temporaryDirectory string) (_ *loadResult, err error) {
+func (run *run) serveOnMachine(ctx context.Context, barrier *barrier, temporaryDirectory string, report reportFunc) (err error) {
 	process, stop, err := run.startMachineNode(ctx, filepath.Join(temporaryDirectory, "node"))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { err = errors.Join(err, stop()) }()
-	for step := range preparationStepCount {
-		if step == preparationStepCount-1 {
-			if err := run.waitForClones(ctx); err != nil {
-				return nil, err
-			}
-		}
+	for range preparationStepCount {
 		if err := barrier.waitForMachines(); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	load := &loadResult{}
-	if len(run.faultNames) > 0 {
-		err = run.injectFaults(ctx, process, time.Now().Add(run.warmUp))
-	} else {
-		load.Intervals, err = run.sampleMachineNode(ctx)
+	if err := run.waitForClones(ctx); err != nil {
+		return err
 	}
-	if err != nil {
-		return nil, err
-	}
-	hasFailure, err := barrier.gatherResults(load)
-	if hasFailure || err != nil {
-		err = errors.Join(err, run.keepFailureReport(map[string][]byte{}))
-	}
-	if err != nil {
-		return nil, err
-	}
-	return load, nil
-}
-
-func (run *run) sampleMachineNode(ctx context.Context) ([]nodeInterval, error) {
-	sampler, err := newNodeSampler(run.nodes, "")
-	if err != nil {
-		return nil, err
-	}
-	// The generators need a moment to connect, so their measured time begins later and ends later.
-	const margin = 2 * time.Second
-	for _, delay := range []time.Duration{run.warmUp + margin, run.duration - margin} {
-		if err := workload.SleepFor(ctx, delay); err != nil {
-			return nil, err
-		}
-		sampler.sampleNodes(ctx)
-	}
-	return sampler.listIntervals(), nil
+	return run.measureSteps(barrier, func(step *stepRun) (*loadResult, error) { return step.serveStep(ctx, barrier, process) }, report)
 }
 
 // startMachineNode starts this machine's node and probe server. stop ends both, and removes dataDirectory.
 func (run *run) startMachineNode(ctx context.Context, dataDirectory string) (process *nodeProcess, stop func() error, err error) {
 	address := run.machines[run.machineIndex]
 	arguments := []string{
-		run.executable, "start", "--insecure", "--data-dir=" + dataDirectory, "--listen=" + getListenAddress(address), "--advertise=" + address,
+		"start", "--data-dir=" + dataDirectory, "--listen=" + getListenAddress(address), "--advertise=" + address,
 		"--join=" + run.endpoints, fmt.Sprint("--zone=zone-", run.machineIndex%zoneCount),
+	}
+	if run.certificateDirectory == "" {
+		arguments = append(arguments, "--insecure")
 	}
 	if run.nodeMemoryMiB != 0 {
 		arguments = append(arguments, fmt.Sprintf("--memory=%dMiB", run.nodeMemoryMiB))
@@ -185,8 +141,9 @@ func (run *run) startMachineNode(ctx context.Context, dataDirectory string) (pro
 	if err != nil {
 		return nil, nil, errors.Join(err, logFile.Close())
 	}
-	process = &nodeProcess{newCommand: func() *exec.Cmd {
-		command := newCommand(context.WithoutCancel(ctx), run.serverCores, slices.Concat(arguments, strings.Fields(run.serverFlags), run.extraServerFlags)...)
+	process = &nodeProcess{executable: run.executable, newCommand: func() *exec.Cmd {
+		command := newCommand(context.WithoutCancel(ctx), run.serverCores,
+			slices.Concat([]string{process.executable}, arguments, strings.Fields(run.serverFlags), run.extraServerFlags)...)
 		command.Stderr = logFile
 		return command
 	}}

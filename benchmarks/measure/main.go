@@ -50,6 +50,10 @@ type options struct {
 	machines                       []string
 	machineIndex                   int
 	faultNames                     []string
+	backupURL, upgradeExecutable   string
+	// steps has the options of each of stepFlags.
+	stepFlags []string
+	steps     []*options
 }
 
 func main() {
@@ -74,6 +78,14 @@ func runArguments(ctx context.Context, arguments []string) error {
 }
 
 func parseOptions(arguments []string) (*options, error) {
+	parsed, err := parseFlags(arguments)
+	if err == nil {
+		parsed.steps, err = parseSteps(arguments, parsed.stepFlags)
+	}
+	return parsed, err
+}
+
+func parseFlags(arguments []string) (*options, error) {
 	if len(arguments) == 0 || points[arguments[0]] == (point{}) {
 		return nil, fmt.Errorf("usage: measure POINT [--help] [flags] [-- flags of 'workload run'], with POINT in %v", listNames(points))
 	}
@@ -116,6 +128,9 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.StringSliceVar(&parsed.machines, "machines", nil, "the host:port of each machine that runs this command: first --nodes servers, then the generators")
 	flags.IntVar(&parsed.machineIndex, "machine-index", 0, "this machine's index among them, from 0")
 	flags.StringSliceVar(&parsed.faultNames, "faults", nil, fmt.Sprint("with --machines: a sequence of ", listNames(faults), ", which replaces --duration"))
+	flags.StringVar(&parsed.upgradeExecutable, "upgrade-to", "", "the tidemark executable that the fault upgrade starts")
+	flags.StringVar(&parsed.backupURL, "backup-url", "", "with --machines: back the cluster up continuously during the load, to this repository")
+	flags.StringArrayVar(&parsed.stepFlags, "step", nil, "with --machines: the further flags of one of several loads on the same cluster; repeatable")
 	if err := flags.Parse(arguments[1:]); err != nil {
 		return nil, err
 	}
@@ -148,7 +163,7 @@ func (options *options) validateMachines() error {
 		return fmt.Errorf("--duration is %v, expected at least %v with --machines", options.duration, minDuration)
 	case options.isAged || options.usesTLS || options.hasBackup || options.endpoints+options.clusterDirectory != "" ||
 		slices.Contains(options.servers, postgresServer):
-		return errors.New("--machines supports neither aged and postgres nor --tls, --backup, --dir or --endpoints")
+		return errors.New("--machines supports neither aged and postgres nor --backup, --dir or --endpoints; for --tls, set TIDEMARK_CERTS_DIR")
 	}
 	return nil
 }
@@ -181,6 +196,10 @@ func (options *options) validateOptions() error {
 		return errors.New("--time-table supports neither postgres nor --endpoints")
 	case len(options.faultNames) > 0 && (len(options.machines) == 0 || options.printsTimeTable):
 		return errors.New("--faults needs --machines, and does not support --time-table")
+	case len(options.machines) == 0 && (len(options.stepFlags) > 0 || options.backupURL != ""):
+		return errors.New("--step and --backup-url need --machines")
+	case slices.Contains(options.faultNames, "upgrade") && options.upgradeExecutable == "":
+		return errors.New("--faults has upgrade, which needs --upgrade-to")
 	case options.hasOneLeader && options.nodeCount > 5:
 		return fmt.Errorf("--nodes is %d, expected at most 5 for the point one-leader", options.nodeCount)
 	case options.hasBackup && (options.endpoints+options.clusterDirectory != "" || slices.Contains(options.servers, postgresServer)):
@@ -196,6 +215,9 @@ func (options *options) validateOptions() error {
 	}
 	return nil
 }
+
+// reportFunc prints the result of one load.
+type reportFunc func(*run, *loadResult)
 
 func runRounds(ctx context.Context, options *options) error {
 	// The kernel would otherwise queue the generator's threads behind the checker's, even beside idle cores.
@@ -214,17 +236,31 @@ func runRounds(ctx context.Context, options *options) error {
 		}
 	}
 	if index := slices.IndexFunc(options.servers, func(server string) bool { return server != postgresServer }); index >= 0 {
-		options.generator = cmp.Or(options.generator, executables[index])
+		for _, step := range append(options.steps, options) {
+			step.generator = cmp.Or(step.generator, executables[index])
+		}
 	}
-	measureRun := func(run *run) (*loadResult, error) { return run.measureServer(ctx, directory) }
+	var results []result
+	report := func(run *run, load *loadResult) {
+		results = append(results, result{run.shapeName, run.serverIndex, load.mergeReports()})
+		run.printResult(results[len(results)-1], load)
+	}
+	measureRun := func(run *run) error {
+		load, err := run.measureServer(ctx, directory)
+		if load != nil {
+			report(run, load)
+		}
+		return err
+	}
 	if len(options.machines) > 0 {
+		// A write to a killed node raises this signal too.
+		signal.Ignore(syscall.SIGPIPE)
 		barrier, err := joinBarrier(ctx, addToPort(options.machines[0], barrierPortOffset), options.machineIndex, len(options.machines))
 		if err != nil {
 			return err
 		}
-		measureRun = func(run *run) (*loadResult, error) { return run.measureOnMachines(ctx, barrier, directory) }
+		measureRun = func(run *run) error { return run.measureOnMachines(ctx, barrier, directory, report) }
 	}
-	var results []result
 	for round := range options.roundCount {
 		for _, shapeName := range options.shapeNames {
 			for index, executable := range executables {
@@ -232,18 +268,13 @@ func runRounds(ctx context.Context, options *options) error {
 				if err := run.setCloneVariables(); err != nil {
 					return err
 				}
-				load, err := measureRun(run)
-				if load != nil {
-					results = append(results, result{shapeName, index, load.mergeReports()})
-					run.printResult(results[len(results)-1], load)
-				}
-				if err != nil {
+				if err := measureRun(run); err != nil {
 					return err
 				}
 			}
 		}
 	}
-	if len(results) > 1 {
+	if len(results) > 1 && len(options.steps) == 0 {
 		printSummary(os.Stdout, options, results)
 	}
 	return nil

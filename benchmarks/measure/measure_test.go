@@ -39,10 +39,46 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		"light --time-table --endpoints=a:1": "--time-table supports",
 		"light --faults=flood":               `--faults has "flood"`,
 		"light --faults=zone":                "--faults needs --machines",
+		"light --step=--seed=2":              "--step and --backup-url need --machines",
 		"aged --node-memory-mib=0":           "--node-memory-mib is 0",
 	} {
 		_, err := parseOptions(strings.Fields(arguments))
 		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestStepOverridesTheFlagsOfTheCommand(t *testing.T) {
+	arguments := []string{
+		"light", "--machines=a:1,b:1,c:1,d:1,e:1,f:1", "--rate-per-node=10",
+		"--step=--faults=zone", "--step=--rate-per-node=20 -- --page-rows=5", "--", "--page-rows=7",
+	}
+	options, err := parseOptions(arguments)
+	require.NoError(t, err)
+	first, second := options.steps[0], options.steps[1]
+	require.Equal(t, []int{10, 20}, []int{first.ratePerNode, second.ratePerNode})
+	require.Equal(t, faultLead+faults["zone"].duration, first.duration)
+	require.Empty(t, second.faultNames)
+	require.Equal(t, []string{"--page-rows=7", "--page-rows=5"}, second.extraWorkloadFlags)
+
+	arguments[3] = "--step=--faults=upgrade"
+	_, err = parseOptions(arguments)
+	require.ErrorContains(t, err, "needs --upgrade-to")
+}
+
+func TestUpgradeRestartsEachNodeOnceAndOneZoneAtATime(t *testing.T) {
+	restartCounts := map[int]int{}
+	for _, step := range faults["upgrade"].steps[:2*zoneCount] {
+		zones := map[int]bool{}
+		for machineIndex := range 120 {
+			if step.isTarget(machineIndex) {
+				restartCounts[machineIndex]++
+				zones[machineIndex%zoneCount] = true
+			}
+		}
+		require.Len(t, zones, 1)
+	}
+	for machineIndex := range 120 {
+		require.Equal(t, 1, restartCounts[machineIndex])
 	}
 }
 

@@ -84,7 +84,12 @@ func newNodeSampler(nodes []node, certificateDirectory string) (_ *nodeSampler, 
 }
 
 func (sampler *nodeSampler) fetchMetrics(ctx context.Context, address string) (map[string]float64, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, sampler.scheme+"://"+address+"/metrics", nil)
+	exposition, err := sampler.fetchPage(ctx, address, "/metrics")
+	return parseMetrics(string(exposition)), err
+}
+
+func (sampler *nodeSampler) fetchPage(ctx context.Context, address, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, sampler.scheme+"://"+address+path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -96,8 +101,7 @@ func (sampler *nodeSampler) fetchMetrics(ctx context.Context, address string) (m
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s answered %s", request.URL, response.Status)
 	}
-	exposition, err := io.ReadAll(response.Body)
-	return parseMetrics(string(exposition)), err
+	return io.ReadAll(response.Body)
 }
 
 func (sampler *nodeSampler) sampleNodes(ctx context.Context) {

@@ -215,7 +215,7 @@ func (table timeTable) printServers(role string, servers []nodeInterval, firstFi
 		newRateFigure("On disk: a log sync is in progress, in %", "store_log_sync_time_seconds", 100),
 		meanSync, runQueue, stolenShare,
 		{"Waiting for messages and timers: the loop is idle, in %", func(interval nodeInterval) float64 { return 100 - 100*interval.getRate(loopMetric) }},
-		newShareFigure("The whole machine is busy, in %", busyCounter),
+		busyShare,
 		newRateFigure("The whole machine sends, in MB/s; a tunnel counts twice", "process_network_transmit_bytes_total", 1e-6),
 		newRateFigure("The node sends to its peers, in MB/s", "transport_sent_bytes", 1e-6),
 	}...) {
@@ -231,4 +231,7 @@ func (table timeTable) printGenerators() {
 	table.printSpread("Of those, waiting for the generator to send: p99, in ms",
 		mapValues(table.listReports(), func(report *workload.Report) float64 { return report.SendDelayP99Ms }))
 	table.printSpread("Echo p99, in ms", table.listProbes(probe.Echo, 0.99))
+	for _, figure := range []serverFigure{busyShare, stolenShare} {
+		table.printSpread(figure.title, mapValues(table.Machines, func(machine generatorMachine) float64 { return figure.getValue(machine.Usage) }))
+	}
 }

@@ -31,9 +31,9 @@ proc_kernel 3
 func newGeneratorMachine(index int, readP99Ms, echoP99Ms float64) generatorMachine {
 	report := &workload.Report{Measurement: workload.Measurement{ReadP99Ms: readP99Ms, Operations: make([]workload.Latency, 5)}}
 	report.Operations[4] = workload.Latency{Count: 1, P50Ms: 4, P99Ms: readP99Ms}
-	return generatorMachine{index, []*workload.Report{report}, probe.Samples{
+	return generatorMachine{Index: index, Reports: []*workload.Report{report}, Probes: probe.Samples{
 		probe.Echo: {echoP99Ms, 1, 1}, probe.QuorumEcho: {2, 5, 2}, probe.ConfirmedPage: {4, 4, 10},
-	}, nil}
+	}}
 }
 
 func TestTimeTableRelatesLatenciesToProbes(t *testing.T) {

@@ -27,9 +27,9 @@ func init() {
 
 func newWorkloadRunCommand(app *app) *cobra.Command {
 	config := workload.NewConfig()
-	schedule := workload.Schedule{Duration: time.Minute, OnProgress: app.printWorkloadProgress}
+	schedule := workload.Schedule{Duration: time.Minute, ReadBackTime: workload.DefaultReadBackTime, OnProgress: app.printWorkloadProgress}
 	schedule.OnReadBack = func() {
-		app.printProgress("reading the checked tenants back, for at most %v", workload.MaxReadBackTime)
+		app.printProgress("reading the checked tenants back, for at most %v", cmp.Or(schedule.ReadBackTime, workload.DefaultReadBackTime))
 	}
 	valueBytes := sizeFlag(config.ValueBytes)
 	var shardCount, clientCount int
@@ -77,6 +77,7 @@ and leaves its rows in place. Concurrent runs need different values of --generat
 	flags.StringVar(&app.zone, "zone", "", "the zone whose replicas session reads prefer (default: the leaders)")
 	flags.IntVar(&clientCount, "clients", 1, "spread the calls over this many clients, each with its own connections")
 	flags.Var((*durationFlag)(&schedule.Duration), "duration", "the measured time")
+	flags.Var((*durationFlag)(&schedule.ReadBackTime), "read-back", "the longest time for reading the checked tenants after the load")
 	flags.Var((*durationFlag)(&schedule.WarmUp), "warm-up", "the time under load before the measurement")
 	flags.Var((*durationFlag)(&config.Retention), "retention", "expiry removes the rows older than this")
 	flags.IntVar(&shardCount, "shards", 0, "first split the workload's keys into this many shards (default: 10, if they are in one shard)")

@@ -1,19 +1,22 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 )
 
-// MaxReadBackTime limits the reading of the checked tenants after a run.
-const MaxReadBackTime = 30 * time.Second
+// DefaultReadBackTime replaces a Schedule.ReadBackTime of zero.
+const DefaultReadBackTime = 30 * time.Second
 
 // Schedule is the timing of Run.
 type Schedule struct {
 	// WarmUp is checked but not measured.
 	WarmUp, Duration time.Duration
+	// ReadBackTime limits the reading of the checked tenants after the load.
+	ReadBackTime time.Duration
 	// SkipsCPU leaves the CPU figures at zero. Each of the three readings calls every node.
 	SkipsCPU bool
 	// OnProgress, if set, is called about once a second.
@@ -87,7 +90,7 @@ func Run(ctx context.Context, database Database, config Config, schedule Schedul
 	if schedule.OnReadBack != nil {
 		schedule.OnReadBack()
 	}
-	deadline := time.Now().Add(MaxReadBackTime)
+	deadline := time.Now().Add(cmp.Or(schedule.ReadBackTime, DefaultReadBackTime))
 	_, verifyError := runner.VerifyRows(finishContext, VerifyOptions{Deadline: deadline})
 	isComplete := verifyError == nil && time.Now().Before(deadline)
 	check := runner.Close()
