@@ -20,7 +20,7 @@ func getFirstAttemptTimeout(request any) time.Duration {
 		if request.IsDryRun { // It waits for two rounds of the ledger, and the next attempt starts that wait again.
 			return 5 * purgeAttemptTimeout
 		}
-	case *pb.ListBackupsRequest, *pb.VerifyBackupsRequest, *pb.RestoreClusterRequest, *pb.RestoreSpanRequest:
+	case *pb.ListBackupsRequest, *pb.VerifyBackupsRequest, *pb.RestoreClusterRequest, *pb.RestoreSpanRequest, *pb.UndoRequest:
 		return time.Minute
 	}
 	return purgeAttemptTimeout

@@ -55,7 +55,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Required fences and claims](required-fences-and-claims.md)
 - [Receipts of point deletes](receipts-of-point-deletes.md)
 - [Receipts store the states that watermarks with keys used to show](stored-receipt-states.md)
-- [Undo as a durable job of the server (not built)](undo-job.md)
+- [Undo as a durable job of the server](undo-job.md)
 - [A recovery's plan is trimmed to the IDs of its given-up purges](trimmed-plans.md)
 - [A fault of the repository moves no leader](substitute-writers.md)
 - [Encrypted backups](encrypted-backups.md)

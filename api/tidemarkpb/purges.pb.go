@@ -894,7 +894,9 @@ type Hold struct {
 	// Who created the hold.
 	Principal string `protobuf:"bytes,5,opt,name=principal,proto3" json:"principal,omitempty"`
 	// Its creation has not been acknowledged, and some shards may lack it.
-	IsPending     bool `protobuf:"varint,6,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	IsPending bool `protobuf:"varint,6,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	// If set, the hold belongs to that undo, and ends with it.
+	UndoId        string `protobuf:"bytes,180,opt,name=undo_id,json=undoId,proto3" json:"undo_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +973,13 @@ func (x *Hold) GetIsPending() bool {
 	return false
 }
 
+func (x *Hold) GetUndoId() string {
+	if x != nil {
+		return x.UndoId
+	}
+	return ""
+}
+
 type CreateHoldRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 128 bytes.
@@ -983,10 +992,7 @@ type CreateHoldRequest struct {
 	DurationSeconds uint32 `protobuf:"varint,4,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
 	Fence           *Fence `protobuf:"bytes,5,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Fail with PRECONDITION_FAILED if no hold has the name.
-	IsRenewal bool `protobuf:"varint,6,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
-	// An expiring hold also lets its owner read, without read-held, the timestamps that are within the history at its creation.
-	// It needs what an undo does: read, write and range-delete on the span.
-	IsForUndo     bool `protobuf:"varint,70,opt,name=is_for_undo,json=isForUndo,proto3" json:"is_for_undo,omitempty"`
+	IsRenewal     bool `protobuf:"varint,6,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1059,13 +1065,6 @@ func (x *CreateHoldRequest) GetFence() *Fence {
 func (x *CreateHoldRequest) GetIsRenewal() bool {
 	if x != nil {
 		return x.IsRenewal
-	}
-	return false
-}
-
-func (x *CreateHoldRequest) GetIsForUndo() bool {
-	if x != nil {
-		return x.IsForUndo
 	}
 	return false
 }
@@ -2104,7 +2103,7 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x12CheckPurgeResponse\x12\x16\n" +
 	"\x06cutoff\x18\x01 \x01(\x06R\x06cutoff\x12(\n" +
 	"\x10earlier_purge_id\x18\x02 \x01(\tR\x0eearlierPurgeId\x12%\n" +
-	"\x0eis_interrupted\x18\x03 \x01(\bR\risInterrupted\"\xcf\x01\n" +
+	"\x0eis_interrupted\x18\x03 \x01(\bR\risInterrupted\"\xe9\x01\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
@@ -2112,7 +2111,8 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x14expiration_timestamp\x18\x04 \x01(\x06R\x13expirationTimestamp\x12\x1c\n" +
 	"\tprincipal\x18\x05 \x01(\tR\tprincipal\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x06 \x01(\bR\tisPending\"\x80\x02\n" +
+	"is_pending\x18\x06 \x01(\bR\tisPending\x12\x18\n" +
+	"\aundo_id\x18\xb4\x01 \x01(\tR\x06undoId\"\xe0\x01\n" +
 	"\x11CreateHoldRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
@@ -2120,8 +2120,7 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\x12(\n" +
 	"\x05fence\x18\x05 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\x06 \x01(\bR\tisRenewal\x12\x1e\n" +
-	"\vis_for_undo\x18F \x01(\bR\tisForUndo\"\x12\n" +
+	"is_renewal\x18\x06 \x01(\bR\tisRenewal\"\x12\n" +
 	"\x10ListHoldsRequest\"<\n" +
 	"\x11ListHoldsResponse\x12'\n" +
 	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\"R\n" +

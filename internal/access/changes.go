@@ -84,7 +84,7 @@ func (gate *Gate) WaitForRoles(done func(*pb.Error)) {
 				done(failure)
 				return
 			}
-			gate.invalidateSystemFences(func(failure *pb.Error) {
+			gate.InvalidateSystemFences(func(failure *pb.Error) {
 				if failure != nil || awaited.unconfirmedRevocationCount == 0 {
 					done(failure)
 				} else {

@@ -23,8 +23,8 @@ func (gate *Gate) FenceSystemWrite(done func(*pb.Precondition, *pb.Error)) {
 	})
 }
 
-// invalidateSystemFences makes the preconditions of all earlier calls of FenceSystemWrite fail.
-func (gate *Gate) invalidateSystemFences(done func(*pb.Error)) {
+// InvalidateSystemFences makes the preconditions of all earlier calls of FenceSystemWrite fail.
+func (gate *Gate) InvalidateSystemFences(done func(*pb.Error)) {
 	write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(systemFenceKey)}}}
 	gate.options.Coordinator.ServeSystem(&pb.Request{Write: write}, func(response *pb.Response) {
 		if response.Error != nil {

@@ -241,14 +241,6 @@ func (collector *changeCollector) addRuleChanges(segment *backuppb.Segment, span
 	})
 }
 
-func (task *task) listPolicies(span keyspan.Span) (policies []*pb.RetentionPolicy, err error) {
-	for cursor := (&coordinator.RetentionCursor{Span: span}); cursor != nil && err == nil; {
-		cursor, err = awaitResult(task, func(done func(*coordinator.RetentionCursor, *pb.Error)) {
-			task.Coordinator.ListRetention(*cursor, func(page []*pb.RetentionPolicy, next *coordinator.RetentionCursor, failure *pb.Error) {
-				policies = append(policies, page...)
-				done(next, failure)
-			})
-		})
-	}
-	return policies, err
+func (task *task) listPolicies(span keyspan.Span) ([]*pb.RetentionPolicy, error) {
+	return awaitResult(task, func(done func([]*pb.RetentionPolicy, *pb.Error)) { task.Coordinator.ListAllRetention(span, done) })
 }

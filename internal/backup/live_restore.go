@@ -56,13 +56,26 @@ func (service *Service) RestoreSpan(user string, fence *pb.Precondition, request
 		case request.IsDryRun:
 			err = live.checkRows(live.response)
 		default:
-			err = live.loadPart(live.response, func(chunk *pb.LoadRequest) (bool, error) {
-				chunk.FenceTimestamp = request.FenceTimestamp
-				err := live.loadRows(chunk, []keyspan.Span{{}}, live.response)
-				return live.response.ResumeKey != nil, err
-			})
+			err = live.loadPage()
 		}
 		return live.response, err
+	})
+}
+
+// LoadSpanPage is RestoreSpan for a source that a dry run has returned, and whose purges are marked. Its span may be narrower.
+func (service *Service) LoadSpanPage(user string, request *pb.RestoreSpanRequest, done func(*pb.RestoreSpanResponse, *pb.Error)) {
+	serveCall(service, done, func(task *task) (*pb.RestoreSpanResponse, error) {
+		live := &liveRestore{task: task, user: user, request: request, response: newSpanResponse()}
+		err := runInOrder(live.validateRequest, live.planLaterPage, live.loadPage)
+		return live.response, err
+	})
+}
+
+func (live *liveRestore) loadPage() error {
+	return live.loadPart(live.response, func(chunk *pb.LoadRequest) (bool, error) {
+		chunk.FenceTimestamp = live.request.FenceTimestamp
+		err := live.loadRows(chunk, []keyspan.Span{{}}, live.response)
+		return live.response.ResumeKey != nil, err
 	})
 }
 

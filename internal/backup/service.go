@@ -19,6 +19,7 @@ import (
 	"github.com/wilvane/tidemark/internal/backup/objectstore"
 	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/coordinator"
+	"github.com/wilvane/tidemark/internal/coroutine"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/env"
@@ -102,7 +103,7 @@ type Service struct {
 
 	ctx    context.Context
 	cancel context.CancelFunc
-	tasks  map[*task]struct{}
+	tasks  *coroutine.Group
 	// attachment, restore and detached are the node's immutable copies of the settings. Each is nil while its setting is unset.
 	attachment *backuppb.Attachment
 	restore    *backuppb.RestoreRecord
@@ -143,7 +144,7 @@ func New(options Options) *Service {
 	if tuning.OpenStore == nil {
 		tuning.OpenStore = objectstore.Open
 	}
-	service := &Service{Options: options, tasks: map[*task]struct{}{}}
+	service := &Service{Options: options, tasks: coroutine.NewGroup(options.Loop)}
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	service.storeContext, service.cancelStores = context.WithCancelCause(service.ctx)
 	options.Store.Watermarks.AddSource(service.addUploadWatermarks)
@@ -165,9 +166,7 @@ func (service *Service) CancelRequests() { service.cancel() }
 // Close releases the tasks. The loop and the executor must have stopped.
 func (service *Service) Close() {
 	service.cancel()
-	for task := range service.tasks {
-		task.stop()
-	}
+	service.tasks.Close()
 }
 
 // GetStats returns the current counters.

@@ -4,43 +4,25 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"iter"
 	"strings"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/objectstore"
 	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/coroutine"
 	"github.com/wilvane/tidemark/internal/env"
 )
 
-// task is a coroutine of the node's loop. It runs only while a callback of the loop waits for it, so it may
-// use whatever belongs to the loop, is deterministic in the simulation, and must not block.
+// task is a coroutine with access to the service.
 type task struct {
 	*Service
-	yield  func(struct{}) bool
-	resume func() (struct{}, bool)
-	stop   func()
+	coroutine *coroutine.Coroutine
 }
-
-// stopSignal is the panic that unwinds a task when the service closes.
-type stopSignal struct{}
 
 // startTask runs body until it first waits.
 func (service *Service) startTask(body func(*task)) {
-	started := &task{Service: service}
-	started.resume, started.stop = iter.Pull(func(yield func(struct{}) bool) {
-		defer func() {
-			delete(service.tasks, started)
-			if cause := recover(); cause != nil && cause != (stopSignal{}) {
-				panic(cause)
-			}
-		}()
-		started.yield = yield
-		body(started)
-	})
-	service.tasks[started] = struct{}{}
-	started.resume()
+	service.tasks.Start(func(started *coroutine.Coroutine) { body(&task{service, started}) })
 }
 
 // serveCall runs body as a task, and passes its result to done.
@@ -51,30 +33,15 @@ func serveCall[Result any](service *Service, done func(Result, *pb.Error), body 
 	})
 }
 
-// awaitResult suspends task until the operation that start begins has called done, on the loop.
-func awaitResult[Result any](task *task, start func(done func(Result, *pb.Error))) (result Result, err error) {
-	start(func(value Result, failure *pb.Error) {
-		result = value
-		if failure != nil {
-			err = failure
-		}
-		task.Loop.Post(func() { task.resume() })
-	})
-	if !task.yield(struct{}{}) {
-		panic(stopSignal{})
-	}
-	return result, err
+func awaitResult[Result any](task *task, start func(done func(Result, *pb.Error))) (Result, error) {
+	return coroutine.AwaitResult(task.coroutine, start)
 }
 
-// awaitCall is awaitResult for an operation without a result.
 func (task *task) awaitCall(start func(done func(*pb.Error))) error {
-	_, err := awaitResult(task, func(done func(struct{}, *pb.Error)) { start(func(failure *pb.Error) { done(struct{}{}, failure) }) })
-	return err
+	return task.coroutine.AwaitCall(start)
 }
 
-func (task *task) sleep(duration time.Duration) {
-	_ = task.awaitCall(func(done func(*pb.Error)) { task.Loop.Schedule(duration, func() { done(nil) }) })
-}
+func (task *task) sleep(duration time.Duration) { task.coroutine.Sleep(duration) }
 
 // runBlocking runs work on the executor. It may use the task's variables, but nothing that belongs to the loop.
 func (task *task) runBlocking(work func() error) error {

@@ -25,8 +25,14 @@ func (restore *restoreCommand) restoreLive(ctx context.Context, cluster *client.
 	if err == nil && !restore.isConfirmed && len(planned.Source.UndonePurges) > 0 { // The question may have outdated the checks.
 		_, err = restore.checkSource(ctx, cluster, &restore.source)
 	}
-	if err == nil {
+	switch {
+	case err != nil:
+	case len(restore.source.UndonePurges) == 0:
 		err = restore.runLiveRestore(ctx, cluster, runner, planned)
+	case runner.HasUndoJobs():
+		err = restore.runLiveUndo(ctx, runner)
+	default:
+		err = restore.runLegacyLiveUndo(ctx, cluster, runner, planned)
 	}
 	if errors.Is(err, client.ErrBelowGCThreshold) {
 		return newInputError("%w; --allow-lost-deletes accepts that", err)
@@ -44,7 +50,9 @@ func (restore *restoreCommand) visitPages(ctx context.Context, cluster *client.C
 		if err != nil {
 			return progress, err
 		}
-		addLoadResults(&progress, page)
+		if progress.AddResultCounts(page.ResultCounts); progress.SealedKey == nil {
+			progress.SealedKey = page.SealedKey
+		}
 		if visit(page, progress) || len(page.ResumeKey) == 0 {
 			return progress, nil
 		}
@@ -122,50 +130,33 @@ func (restore *restoreCommand) listPolicyIDs() (policyIDs []string) {
 	return policyIDs
 }
 
-// runLiveRestore keeps the point deletes after the restored time while it loads. Only a hold keeps those that an undone purge hides.
+// runLiveRestore keeps the point deletes after the restored time while it loads.
 func (restore *restoreCommand) runLiveRestore(ctx context.Context, cluster *client.Client, runner *importer.Importer, planned *pb.Restore) error {
-	span, asOf := restore.source.Span.GetKeySpan(), client.Timestamp(planned.GetLowestTimestamp())
-	purgeIDs := planned.Source.UndonePurges
-	if len(purgeIDs) == 0 || restore.allowsLostDeletes {
-		defer runner.StartTemporaryJobs(ctx, []keyspan.Span{span}, asOf)()
-	} else {
-		_, release, err := runner.HoldHistory(ctx, span, asOf)
-		if err != nil {
-			return err
-		}
-		runner.Changes.AddHold(release)
-	}
-	restore.mayHaveChanged.Store(true)
-	for _, policyID := range restore.listPolicyIDs() {
-		if err := runner.StopPolicy(ctx, policyID, span); err != nil {
-			return runner.Changes.Finish(err)
-		}
-	}
-	printProgress := restore.makeProgressLimiter()
-	runner.Changes.BeginMarks(purgeIDs...) // The first page marks them, and any later purges of the policies.
-	progress, err := restore.visitPages(ctx, cluster, &restore.source, false, func(page *pb.RestoreSpanResponse, progress importer.Progress) bool {
-		runner.Changes.ConfirmMarks(page.Restore.Source.UndonePurges...)
-		printProgress("%s are loaded.", formatCount(progress.Loaded, "row"))
-		return false
-	})
-	if err := runner.Changes.Finish(err); err != nil {
+	defer runner.StartTemporaryJobs(ctx, []keyspan.Span{restore.source.Span.GetKeySpan()}, client.Timestamp(planned.GetLowestTimestamp()))()
+	progress, err := restore.loadPages(ctx, cluster, func(*pb.RestoreSpanResponse) {})
+	if err != nil {
 		return err
 	}
 	return restore.printLoadResult(progress, 0)
 }
 
-func addLoadResults(progress *importer.Progress, page *pb.RestoreSpanResponse) {
-	totals := map[pb.LoadResult]*uint64{
-		pb.LoadResult_LOAD_RESULT_LOADED: &progress.Loaded, pb.LoadResult_LOAD_RESULT_SUPERSEDED: &progress.Superseded,
-		pb.LoadResult_LOAD_RESULT_DELETED: &progress.Deleted, pb.LoadResult_LOAD_RESULT_PURGED: &progress.Purged,
-		pb.LoadResult_LOAD_RESULT_SEALED: &progress.Sealed,
+func (restore *restoreCommand) loadPages(ctx context.Context, cluster *client.Client, visit func(*pb.RestoreSpanResponse)) (importer.Progress, error) {
+	restore.mayHaveChanged.Store(true)
+	printProgress := restore.makeProgressLimiter()
+	return restore.visitPages(ctx, cluster, &restore.source, false, func(page *pb.RestoreSpanResponse, progress importer.Progress) bool {
+		visit(page)
+		printProgress("%s are loaded.", formatCount(progress.Loaded, "row"))
+		return false
+	})
+}
+
+func (restore *restoreCommand) runLiveUndo(ctx context.Context, runner *importer.Importer) error {
+	runner.CallTimeout = max(runner.CallTimeout, repositoryTimeout)
+	result, err := runner.RunUndoJob(ctx, &pb.UndoRequest{Id: client.NewUndoID(), Repository: &restore.source, AllowLostDeletes: restore.allowsLostDeletes})
+	if err != nil {
+		return err
 	}
-	for result, count := range page.GetResultCounts() {
-		if total := totals[pb.LoadResult(result)]; total != nil {
-			*total += count
-		}
-	}
-	if progress.SealedKey == nil {
-		progress.SealedKey = page.GetSealedKey()
-	}
+	var progress importer.Progress
+	progress.AddResultCounts(result.ResultCounts)
+	return restore.printLoadResult(progress, 0)
 }

@@ -142,22 +142,21 @@ func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *clie
 		return err
 	}
 	staleSpans := planned.StaleSpans
-	var changes importer.UndoChanges
-	changes.BeginMarks(planned.Source.UndonePurges...)
+	undoneIDs := planned.Source.UndonePurges
 	restore.mayHaveChanged.Store(true)
 	request.IsDryRun, request.ObservesWriter, request.ExpectedWriterState = false, false, planned.WriterState
 	planned, err = callRepository(ctx, restore.app, cluster.RestoreCluster, request)
 	if errors.Is(err, client.ErrInvalidArgument) || errors.Is(err, client.ErrPreconditionFailed) || errors.Is(err, client.ErrPermissionDenied) {
 		return err // The cluster has refused to start the restore.
 	} else if err != nil {
-		return changes.Finish(err)
+		return importer.AddPossibleMarks(err, undoneIDs)
 	} else if planned.State < pb.RestoreState_RESTORE_STATE_COMPLETE { // A repeated call may find it ended.
 		staleSpans = planned.StaleSpans
 	}
 	status, err := restore.waitForRestore(ctx, cluster)
 	switch result := status.GetRestore(); {
 	case err != nil:
-		return changes.Finish(err)
+		return importer.AddPossibleMarks(err, undoneIDs)
 	case result.State == pb.RestoreState_RESTORE_STATE_CANCELLED:
 		return newInputError("the restore has written nothing: %s", result.Error)
 	case result.TakeOver && status.IsFenced:

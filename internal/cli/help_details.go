@@ -53,9 +53,8 @@ or its own receipt expires. A shard records the 256 newest purges that were undo
 recovery, all its older purges become undone; repeat those that must be erased.`
 
 const purgeUndoDetails = `A name also stands for its given-up runs. With TLS, the command exits with code 6 before its first mark unless the
-user may hold all of the rows, in at most 64 holds. If it fails after it has taken its holds, they last an hour,
-also if it may not stop its policy, but not after a refusal for the history.
-The error names the purges that are marked, and those that may be.
+user may hold all of the rows, in at most 64 holds. After its marks, the cluster loads the rows also without this
+command, which exits with code 4 if it is interrupted, if a step is refused, or if one fails for --timeout.
 
 Sealed rows give exit code 9; if seals cover every row, nothing changes. The undo of several purges omits and lists
 those that have left the history. If one of them is already undone, it loads the other rows and exits with code 2,

@@ -107,7 +107,9 @@ func newHoldListCommand(app *app) *cobra.Command {
 					if hold.IsPending {
 						start = "pending"
 					}
-					if hold.ExpirationTimestamp != 0 {
+					if hold.UndoId != "" {
+						expiration = "with its undo"
+					} else if hold.ExpirationTimestamp != 0 {
 						expiration = formatTime(hold.ExpirationTimestamp)
 					}
 					printRow(writer, formatLabel(hold.Name), start, expiration, formatLabel(hold.Principal), app.formatSpan(hold.Span.GetKeySpan()))

@@ -124,8 +124,9 @@ func (app *app) newImporter(ctx context.Context) (*importer.Importer, error) {
 		return nil, err
 	}
 	app.addEndpoints(routes)
+	adjustUndoVersion(routes)
 	return &importer.Importer{
-		Cluster: cluster, Routes: routes, PrintNotice: app.printProgress, OnProgress: app.makeProgressPrinter(false),
+		Cluster: cluster, Routes: routes, CallTimeout: app.timeout, FailureTimeout: app.timeout, PrintNotice: app.printProgress, OnProgress: app.makeProgressPrinter(false),
 		HoldHistory: undoHolder{app, sync.OnceValues(app.connectPurges)}.holdHistory,
 	}, nil
 }
@@ -217,8 +218,11 @@ func (app *app) printLoadResult(progress importer.Progress, skippedCount uint64)
 		printCount("Lowered:", progress.Lowered, "the timestamp was after the as-of time, which replaces it")
 	})
 	if err == nil && progress.Sealed > 0 {
-		return newExitError(exitSealed, "seals have refused %s, the first with the key %.80s; the other rows are done",
-			formatCount(progress.Sealed, "row"), app.describeKey(progress.SealedKey))
+		refused := formatCount(progress.Sealed, "row")
+		if progress.SealedKey != nil {
+			refused += fmt.Sprintf(", the first with the key %.80s", app.describeKey(progress.SealedKey))
+		}
+		return newExitError(exitSealed, "seals have refused %s; the other rows are done", refused)
 	}
 	return err
 }

@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/cli/importer"
-	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 func newPurgeUndoCommand(app *app) *cobra.Command {
@@ -139,38 +137,4 @@ func (app *app) describeUndo(undo *importer.Undo, receiptCount int) (summary str
 		summary += fmt.Sprintf(" Seals refuse %s.", formatCount(undo.SealedCount, "row"))
 	}
 	return summary, record
-}
-
-// undoHolder creates the holds of one command. They share a connection, because a user has few.
-type undoHolder struct {
-	app           *app
-	connectPurges func() (pb.PurgesClient, error)
-}
-
-// holdHistory is an Importer.HoldHistory.
-func (holder undoHolder) holdHistory(ctx context.Context, span keyspan.Span, timestamp client.Timestamp,
-) (held client.Timestamp, release func(isInterrupted bool), _ error) {
-	app := holder.app
-	purges, err := holder.connectPurges()
-	if err != nil {
-		return 0, nil, err
-	}
-	request := &pb.CreateHoldRequest{
-		Name: makeHoldName("undo"), Span: pb.NewSpan(span), Timestamp: uint64(timestamp), DurationSeconds: uint32(defaultHoldDuration / time.Second),
-		IsForUndo: true,
-	}
-	hold, err := app.keepHoldThrough(ctx, purges, request)
-	switch {
-	case getExitCode(err) == exitPermissionDenied:
-		return 0, nil, exitError{fmt.Errorf("%w: %w", importer.ErrHoldDenied, err), exitPermissionDenied}
-	case pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:
-		return 0, nil, exitError{fmt.Errorf("create the undo's hold: %w: %w", client.ErrBelowGCThreshold, err), exitInvalidInput}
-	case err != nil:
-		return 0, nil, fmt.Errorf("create the undo's hold: %w", err)
-	}
-	return client.Timestamp(request.Timestamp), func(isInterrupted bool) {
-		if renewalError := hold.stopRenewals(isInterrupted); renewalError != nil && isInterrupted {
-			app.printProgress("A renewal of the hold %s has failed: %v", request.Name, renewalError)
-		}
-	}, nil
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -57,21 +56,6 @@ func TestUndoOfATenantKeepsTheRowsOfThePurgesThatItMarks(t *testing.T) {
 	cluster.requireExit(exitSuccess, "limit", "remove", "--prefix", "a/")
 	require.Equal(t, exitSuccess, <-exitCode, &output)
 	require.Equal(t, firstRowCount+1, len(cluster.readRows("scan", "--prefix", "a/")))
-}
-
-// The command cannot tell which marks were stored before a revocation.
-func TestUndoKeepsItsHoldIfAMarkIsDenied(t *testing.T) {
-	t.Parallel()
-	cluster := startSecureClusterWithOptions(t, local.Options{NodeCount: 1})
-	cluster.requireExit(exitSuccess, "role", "grant", "tenant", "read,write,range-delete", "--prefix", "a/")
-	cluster.requireExit(exitSuccess, "role", "assign", "tenant", "app")
-	cluster.requireExit(exitSuccess, "role", "assign", "monitor", "app")
-	cluster.waitForRoles("assign", http.StatusOK)
-	cluster.exportRows("a/", 2)
-	arguments := append([]string{"purge", "undo", cluster.startPolicy("a/").PolicyID, "--yes", "--user", "app"}, cluster.globalArguments...)
-	revoke := afterPolicyStop(func() { cluster.requireExit(exitSuccess, "role", "revoke", "tenant", "write", "--prefix", "a/") })
-	require.Equal(t, exitOutcomeUnknown, Run(arguments, nil, io.Discard, revoke))
-	require.Contains(t, cluster.requireExit(exitSuccess, "hold", "list").stdout, "undo-")
 }
 
 // Only a legal hold still keeps the rows when the undo creates its own.

@@ -166,7 +166,7 @@ func (undo *policyUndo) failLastFile() commandResult {
 
 func TestFailedUndoKeepsItsHoldsAndNamesItsMarks(t *testing.T) {
 	t.Parallel()
-	const drill, takeOver = "--drill", "--take-over --fence-running-writer"
+	const drill, takeOver, legacySuffix = "--drill", "--take-over --fence-running-writer", " at version 6"
 	for _, test := range []struct {
 		name               string
 		commands           []string
@@ -181,10 +181,24 @@ func TestFailedUndoKeepsItsHoldsAndNamesItsMarks(t *testing.T) {
 		{"load", []string{"import"}, (*policyUndo).failSecondBatch, false, true},
 		{"last file", []string{"import", "backup", drill, takeOver}, (*policyUndo).failLastFile, false, true},
 	} {
+		var variants []string
 		for _, command := range test.commands {
-			t.Run(test.name+"/"+command, func(t *testing.T) {
+			if !strings.HasPrefix(command, "--") {
+				variants = append(variants, command+legacySuffix)
+			}
+			// A job has no gap between the stop of its policy and its marks, and loads without its command.
+			if test.name == "check" || test.name == "last file" || test.name == "load" && command == "import" {
+				variants = append(variants, command)
+			}
+		}
+		for _, variant := range variants {
+			t.Run(test.name+"/"+variant, func(t *testing.T) {
 				t.Parallel()
+				command, isLegacy := strings.CutSuffix(variant, legacySuffix)
 				undo := startPolicyUndo(t, command)
+				if isLegacy {
+					undo.useLegacyUndo()
+				}
 				result := test.runCommand(undo)
 				holds := undo.requireExit(exitSuccess, "hold", "list").stdout
 				switch {

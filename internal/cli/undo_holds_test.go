@@ -88,20 +88,6 @@ func TestUndoOfATenantHoldsItsSeparateSpans(t *testing.T) {
 	require.NotContains(t, cluster.requireExit(exitSuccess, "hold", "list").stdout, "undo-")
 }
 
-func TestUndoKeepsItsHoldIfItFailsBeforeItsFirstChange(t *testing.T) {
-	t.Parallel()
-	cluster := startTenantCluster(t, "read,write,range-delete", "a/")
-	cluster.putRow("a/1", "value")
-	cluster.requireExit(exitSuccess, "role", "revoke", "tenant", "range-delete", "--prefix", "a/m/")
-	cluster.requireExit(exitSuccess, "role", "wait")
-	policyID := cluster.startPolicy("a/").PolicyID // The tenant may mark its purges, but not stop it.
-	result := cluster.requireExit(exitPermissionDenied, "purge", "undo", policyID, "--yes", "--user", "app")
-	require.Contains(t, result.stderr, "for an hour")
-	cluster.expireHistory()
-	cluster.requireExit(exitSuccess, "purge", "undo", policyID, "--yes")
-	cluster.requireRows("a/", "a/1=value")
-}
-
 // It signals its own process, and so is not parallel.
 func TestSlowUndoOfATenantKeepsItsHoldIfItIsInterrupted(t *testing.T) {
 	cluster := startTenantCluster(t, "read,write,range-delete,read-held", "a/")

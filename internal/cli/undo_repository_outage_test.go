@@ -94,25 +94,3 @@ func TestUndoStopsNoPolicyIfTheRepositoryFailsDuringTheQuestion(t *testing.T) {
 		})
 	}
 }
-
-// unmountingOutput unmounts the repository once a policy is stopped.
-type unmountingOutput struct{ undoSetup }
-
-func (output unmountingOutput) Write(text []byte) (int, error) {
-	output.t.Logf("%s", text)
-	if bytes.Contains(text, []byte("now keeps its rows forever")) {
-		output.unmountRepository()
-	}
-	return len(text), nil
-}
-
-func TestImportAndLiveRestoreThatFailAfterAChangeHaveAnUnknownOutcome(t *testing.T) {
-	t.Parallel()
-	for _, command := range []string{"import", "backup"} {
-		t.Run(command, func(t *testing.T) {
-			setup := startUndoSetup(t, true)
-			arguments := append(setup.listArguments(command), setup.globalArguments...)
-			require.Equal(t, exitOutcomeUnknown, Run(arguments, strings.NewReader("y\n"), io.Discard, unmountingOutput{setup}))
-		})
-	}
-}

@@ -115,3 +115,17 @@ func (handler *shardHandler) listRetention(state *shard.State) *coordinatorpb.Sh
 	}
 	return response
 }
+
+// ListAllRetention joins the pages of ListRetention for span.
+func (coordinator *Coordinator) ListAllRetention(span keyspan.Span, done func([]*pb.RetentionPolicy, *pb.Error)) {
+	var policies []*pb.RetentionPolicy
+	var addPage func([]*pb.RetentionPolicy, *RetentionCursor, *pb.Error)
+	addPage = func(page []*pb.RetentionPolicy, next *RetentionCursor, failure *pb.Error) {
+		if policies = append(policies, page...); next != nil && failure == nil {
+			coordinator.ListRetention(*next, addPage)
+		} else {
+			done(policies, failure)
+		}
+	}
+	coordinator.ListRetention(RetentionCursor{Span: span}, addPage)
+}

@@ -32,6 +32,7 @@ import (
 	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/store/inspection"
 	"github.com/wilvane/tidemark/internal/transport"
+	"github.com/wilvane/tidemark/internal/undo"
 )
 
 const defaultMaxQueuedBytes = 32 << 20
@@ -100,6 +101,7 @@ type Node struct {
 	Purges      *purge.Service
 	Access      *access.Gate
 	Backups     *backup.Service
+	Undos       *undo.Service
 	RateLimits  *ratelimit.Enforcer
 	Feeds       *feed.Service
 	HotSpans    *hotspan.Service
@@ -206,6 +208,11 @@ func Start(config Config) (*Node, error) {
 		Authorize: node.Access.CheckLoadProposal,
 	}).LoadIntoShard)
 	node.startBackups(config)
+	node.Undos = undo.New(undo.Options{
+		ClusterID: config.Identity.ClusterID, Loop: config.Loop, Clock: config.Clock, Endpoint: node.Endpoint, Routes: node.Routes,
+		Coordinator: node.Coordinator, Directory: node.Directory, Purges: node.Purges, Backups: node.Backups, Access: node.Access,
+		Logger: config.Logger, Serve: node.Serve,
+	})
 	return node, nil
 }
 
@@ -274,6 +281,7 @@ func (node *Node) serveRequest(request *pb.Request, respond store.Responder) {
 // Close releases the node's files. The loop and the executor must have stopped.
 func (node *Node) Close() error {
 	if node.Backups != nil {
+		node.Undos.Close()
 		node.Backups.Close()
 	}
 	return node.Store.Close()

@@ -92,7 +92,7 @@ func TestEveryChangingMethodHasAFence(t *testing.T) {
 	// A merge names its source, whose ID no split creates again.
 	irreversible := []string{
 		"Stream", "LoadRows", "RestoreSpan", "MarkPurgeUndone", "SplitShard", "PreSplit", "MergeShard",
-		"FinalizeVersion", "FinishRecovery", "Join", "CreateCluster",
+		"PrepareUndo", "CommitUndo", "EndUndo", "FinalizeVersion", "FinishRecovery", "Join", "CreateCluster",
 	}
 	protoregistry.GlobalFiles.RangeFilesByPackage("tidemark.v1", func(file protoreflect.FileDescriptor) bool {
 		for serviceIndex := range file.Services().Len() {

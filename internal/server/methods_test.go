@@ -69,7 +69,7 @@ func TestMethodLevelsMatchTheManual(t *testing.T) {
 		case method == pb.Formation_Probe_FullMethodName || method == pb.Formation_Join_FullMethodName:
 			expected = security.LevelNode
 		case service == "tidemark.v1.KeyValue", service == "tidemark.v1.Feed", service == "tidemark.v1.Loads", service == "tidemark.v1.Retention",
-			service == "tidemark.v1.Purges" && method != pb.Purges_ChangeSettings_FullMethodName:
+			service == "tidemark.v1.Undos", service == "tidemark.v1.Purges" && method != pb.Purges_ChangeSettings_FullMethodName:
 			expected = security.LevelUser
 		}
 		assert.Equal(t, expected, server.GetGuard(method).Level, method)

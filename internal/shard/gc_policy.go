@@ -29,7 +29,7 @@ func (machine *Machine) applyGCPolicy(policy *shardpb.GCPolicy, timestamp hlc.Ti
 
 // stampHold returns a copy of record with the HistoryStart that it got when the shard first logged the hold.
 func (state *State) stampHold(record *shardpb.HoldRecord, timestamp hlc.Timestamp) *shardpb.HoldRecord {
-	if record.HistoryStart == shardpb.HistoryStartOfUndo && version.UndoHolds.IsEnabled(state.ClusterVersion) {
+	if record.HistoryStart == shardpb.HistoryStartOfUndo && version.UndoJobs.IsEnabled(state.ClusterVersion) {
 		timestamp = max(state.RequestedGCThreshold, 1)
 	}
 	hold, logged := record.Hold, state.GCPolicy.GetHolds()

@@ -39,6 +39,7 @@ func (scenario *scenario) useRepository(files map[string][]byte) *objectstore.Me
 		for _, service := range scenario.backupServices {
 			service.Close()
 		}
+		scenario.closeUndos()
 		scenario = nil // A finished test keeps this closure, and would keep the whole cluster.
 	})
 	return store

@@ -38,11 +38,13 @@ type history struct {
 	// highestTimestamp is the highest one that a response has contained.
 	highestTimestamp uint64
 	activeCount      int
+	purgesByID       map[string]*checker.Write
 }
 
 func newHistory() history {
 	return history{
-		addCounts: map[string]int{}, counterValues: map[checker.ValueHash][]byte{},
+		purgesByID: map[string]*checker.Write{},
+		addCounts:  map[string]int{}, counterValues: map[checker.ValueHash][]byte{},
 		cutoffs: newCutoffObservations(), markers: map[marker]checker.ValueHash{}, retention: retentionHistory{isRecorded: map[string]bool{}},
 	}
 }
@@ -158,6 +160,7 @@ func (cluster *cluster) recordOutcome(record *checker.Write, response *pb.Respon
 		history.acknowledged = append(history.acknowledged, record)
 		if response.Write.PurgeId != "" {
 			history.purgeIDs = append(history.purgeIDs, response.Write.PurgeId)
+			history.purgesByID[response.Write.PurgeId] = record
 		}
 		history.timestamps = append(history.timestamps, cmp.Or(record.Cutoff, record.Commit), record.Commit)
 	case record.StartTime < cluster.writeDuplicationEnd && code != pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED && !record.IsRefusedBySeal:

@@ -226,14 +226,6 @@ func (cluster *cluster) restoreExport() {
 	})
 }
 
-// undoRecentPurge takes the steps of `tidemark purge undo`.
-func (cluster *cluster) undoRecentPurge() {
-	if purgeID := cluster.drawRecentPurgeID(); purgeID != "" {
-		commit, _ := shardpb.ParsePurgeID(purgeID)
-		cluster.exportRows(uint64(commit-1), func(request *pb.LoadRequest) { cluster.loadWithUndo(purgeID, request) })
-	}
-}
-
 // drawRecentPurgeID returns an empty string before the first acknowledged purge.
 func (cluster *cluster) drawRecentPurgeID() string {
 	purgeIDs := cluster.history.purgeIDs
@@ -244,13 +236,13 @@ func (cluster *cluster) drawRecentPurgeID() string {
 }
 
 func (cluster *cluster) loadWithUndo(purgeID string, request *pb.LoadRequest) {
-	cluster.markUndone(purgeID, func(undoneIDs []string, failure *pb.Error) {
+	cluster.markForClientRows(purgeID, func(undoneIDs []string, endJob func(), failure *pb.Error) {
 		cluster.countOutcome("undo", failure)
 		if failure == nil {
 			// The checker has no model of a counter that an undo restores.
-			request.Rows = slices.DeleteFunc(request.Rows, func(row *pb.Row) bool { return isCounterKey(row.Key) })
+			request.Rows = slices.DeleteFunc(request.Rows, isCounterRow)
 			request.UndonePurgeIds = undoneIDs
-			cluster.raceRowLoad(request, func(*pb.Error) {})
+			cluster.raceRowLoad(request, func(*pb.Error) { endJob() })
 		}
 	})
 }

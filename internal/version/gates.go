@@ -101,6 +101,7 @@ var GatedFields = map[string]Gate{
 	"tidemark.directory.v1.CacheFile.horizon": RouteTree,
 
 	"tidemark.directory.v1.ClusterRecord.leveled_spans": StoredReceiptStates,
+	"tidemark.v1.Hold.undo_id":                          UndoJobs,
 	"tidemark.recovery.v1.Plan.trimmed":                 TrimmedPlans,
 
 	"tidemark.v1.Error.read_timestamp":                        SessionReads, // Only responses have this field and the next.

@@ -24,8 +24,8 @@ const (
 	LeaderZones Gate = 7
 	// SessionReads lets a role have the session-read permission, and any verified replica answer such a read.
 	SessionReads Gate = 7
-	// UndoHolds lets the owner of an undo's hold read the timestamps that were within the history at its creation.
-	UndoHolds Gate = 7
+	// UndoJobs makes an undo a job of the directory's leader. Its user may read what was within the history at the creation of its holds.
+	UndoJobs Gate = 7
 	// StoredReceiptStates lets receipts store the states for which the directory kept watermarks with spans.
 	StoredReceiptStates Gate = 7
 	// SubstituteWriters lets a follower write the backup files of a leader that cannot, which then keeps its leaderships.

@@ -26,12 +26,25 @@ const (
 // fileUndo undoes the targets of an import. It marks each once a dry run has accepted a row that the target covers and no seal does.
 type fileUndo struct {
 	*Importer
-	loads []*fileLoad
+	loads  []*fileLoad
+	marker targetMarker
 
 	mutex   sync.Mutex
 	pending []pendingTarget
 	// markedIDs has the purges of the other targets. Its elements are immutable.
 	markedIDs []string
+}
+
+// targetMarker makes the changes of a fileUndo.
+type targetMarker interface {
+	// checkTarget changes nothing, and fails if markTarget would.
+	checkTarget(context.Context, *UndoTarget) error
+	// holdHistory keeps the point deletes that the targets hide, which a load job does not.
+	holdHistory(ctx context.Context, hasLoadJob bool) error
+	// markTarget stops the target's policy, marks its purges, and returns their IDs.
+	markTarget(context.Context, *UndoTarget) ([]string, error)
+	// finish takes the result of the import, and returns the command's.
+	finish(context.Context, error) error
 }
 
 type pendingTarget struct {
@@ -53,13 +66,16 @@ func (target pendingTarget) coversRow(row client.Row, options client.LoadOptions
 		return true
 	}
 	row.Timestamp = min(cmp.Or(row.Timestamp, options.DefaultOrigin, options.AsOf), options.AsOf)
-	return len(target.policySpans) > 0 || slices.ContainsFunc(target.Purges, func(purge *pb.Purge) bool { return isRemoved(purge, row) })
+	return len(target.policySpans) > 0 || slices.ContainsFunc(target.Purges, func(purge *pb.Purge) bool { return purge.HasRemoved(row.Key, uint64(row.Timestamp)) })
 }
 
 // planFileUndo changes nothing. It drops the purges of targets that can remove no row of loads.
 // A current policy stays a target without purges, because it would remove the loaded rows again.
 func (importer *Importer) planFileUndo(ctx context.Context, targets []*UndoTarget, loads []*fileLoad) (*fileUndo, error) {
 	undo := &fileUndo{Importer: importer, loads: loads}
+	if undo.marker = (legacyMarker{undo}); importer.HasUndoJobs() {
+		undo.marker = &jobMarker{fileUndo: undo, jobs: map[*UndoTarget]*fileJob{}}
+	}
 	for _, target := range targets {
 		description := target.describe()
 		err := undo.findPolicySpan(ctx, target)
@@ -72,7 +88,7 @@ func (importer *Importer) planFileUndo(ctx context.Context, targets []*UndoTarge
 			importer.PrintNotice("%s lies outside the exported keys or precedes the as-of time, so it is not marked undone.", description)
 			continue
 		}
-		_, err = importer.CheckTarget(ctx, target)
+		err = undo.marker.checkTarget(ctx, target)
 		if err != nil {
 			return nil, err
 		}
@@ -130,12 +146,10 @@ func (undo *fileUndo) listAllIDs() []string {
 	return slices.Compact(purgeIDs)
 }
 
-// holdHistory keeps the point deletes that the targets hide, which a job does not. UndoChanges.Finish ends that.
-func (undo *fileUndo) holdHistory(ctx context.Context, hasJob bool) error {
-	var spans []keyspan.Span
-	var oldest *fileLoad
+// findHeldSpans returns the keys of targets whose point deletes the files need, and the oldest of those files, or nil.
+func (undo *fileUndo) findHeldSpans(targets ...pendingTarget) (spans []keyspan.Span, oldest *fileLoad) {
 	for _, load := range undo.loads {
-		for _, target := range undo.pending {
+		for _, target := range targets {
 			for _, span := range target.ListSpans() {
 				if held := span.Intersect(load.span); !held.IsEmpty() && !load.options.FillsAbsentKeys && !load.options.AllowsLostDeletes {
 					spans = append(spans, held)
@@ -146,15 +160,16 @@ func (undo *fileUndo) holdHistory(ctx context.Context, hasJob bool) error {
 			}
 		}
 	}
-	if oldest == nil {
-		return nil
-	}
-	err := undo.holdPermittedSpans(ctx, keyspan.Merge(spans), oldest.options.AsOf)
-	if errors.Is(err, client.ErrBelowGCThreshold) && hasJob { // The job suffices for a purge whose cutoff precedes it.
-		return nil
-	} else if errors.Is(err, ErrHoldDenied) { // The files keep the rows for a rerun.
+	return keyspan.Merge(spans), oldest
+}
+
+// checkHoldFailure returns nil if the import may continue without the hold for oldest, which err has refused.
+func (undo *fileUndo) checkHoldFailure(err error, oldest *fileLoad, hasLoadJob bool) error {
+	switch {
+	case err == nil || errors.Is(err, client.ErrBelowGCThreshold) && hasLoadJob: // The job suffices for a purge whose cutoff precedes it.
+	case errors.Is(err, ErrHoldDenied) || errors.Is(err, client.ErrPermissionDenied): // The files keep the rows for a rerun.
 		undo.PrintNotice("The undo has no hold of some rows, and fails if they leave the history: %v", err)
-	} else if err != nil {
+	default:
 		return fmt.Errorf("%s: %w", oldest.name, oldest.addRemedy(err))
 	}
 	return nil
@@ -187,21 +202,11 @@ func (undo *fileUndo) markCoveringTargets(ctx context.Context, rows []client.Row
 		rows = listUnsealedRows(rows, result.Results)
 	}
 	for index := findCoveringTarget(); index >= 0; index = findCoveringTarget() {
-		target := undo.pending[index].UndoTarget
-		err := undo.repeatLastCheck(ctx, target)
-		if err == nil {
-			err = undo.stopTarget(ctx, target, undo.isRelevant)
-		}
-		if err == nil {
-			_, err = undo.markTarget(ctx, target, false)
-		}
+		purgeIDs, err := undo.marker.markTarget(ctx, undo.pending[index].UndoTarget)
 		if err != nil {
 			return nil, err
 		}
-		markedIDs := slices.Clone(undo.markedIDs)
-		for _, purge := range target.Purges {
-			markedIDs = append(markedIDs, purge.Id)
-		}
+		markedIDs := slices.Concat(undo.markedIDs, purgeIDs)
 		slices.Sort(markedIDs)
 		undo.markedIDs, undo.pending = slices.Compact(markedIDs), slices.Delete(undo.pending, index, index+1)
 	}

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math"
 	"os"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,15 +36,17 @@ type Importer struct {
 	Routes *pb.GetRoutesResponse
 	// BytesPerSecond limits the keys and values that are sent. Zero means no limit.
 	BytesPerSecond int64
+	// CallTimeout limits each call that plans an undo job, and FailureTimeout the wait for one that keeps failing.
+	CallTimeout, FailureTimeout time.Duration
 	// OnProgress is called after each batch, by one goroutine at a time.
 	OnProgress func(Progress)
-	// Changes has the holds, stopped policies and marks of the command's undo.
+	// Changes has the holds, stopped policies and marks of the command's undo, below cluster version 7.
 	Changes UndoChanges
 	// ResolvedExportedAt is set once Options.ExportedAt has been replaced by the start of the import. A rerun needs it.
 	ResolvedExportedAt client.Timestamp
 	// PrintNotice prints a line for the operator. It must be safe for concurrent use.
 	PrintNotice func(format string, arguments ...any)
-	// HoldHistory keeps span readable from timestamp on, or from the earliest possible one if that is zero, and returns that.
+	// HoldHistory serves only cluster version 6. It keeps span readable from timestamp on, or from the earliest possible one if that is zero, and returns that.
 	// It fails with ErrHoldDenied if the user may not have that hold. With isInterrupted, release leaves the hold for a rerun.
 	HoldHistory func(ctx context.Context, span keyspan.Span, timestamp client.Timestamp,
 	) (held client.Timestamp, release func(isInterrupted bool), _ error)
@@ -98,8 +101,8 @@ func (importer *Importer) ImportFiles(ctx context.Context, files []File, options
 	if err != nil {
 		return Progress{}, err
 	}
-	if err := undo.holdHistory(ctx, timeline.job != nil); err != nil {
-		return Progress{}, importer.Changes.Finish(err)
+	if err := undo.marker.holdHistory(ctx, timeline.job != nil); err != nil {
+		return Progress{}, undo.marker.finish(ctx, err)
 	}
 	if timeline.job == nil {
 		defer importer.StartTemporaryJobs(ctx, spans, asOf)()
@@ -108,7 +111,7 @@ func (importer *Importer) ImportFiles(ctx context.Context, files []File, options
 	if err == nil {
 		undo.printNotices(ctx, progress)
 	}
-	return progress, importer.Changes.Finish(err)
+	return progress, undo.marker.finish(ctx, err)
 }
 
 func (timeline *timeline) openFiles(ctx context.Context, files []File, options Options) (loads []*fileLoad, _ error) {

@@ -27,6 +27,20 @@ func (counts Counts) GetTotal() uint64 {
 	return counts.Loaded + counts.Superseded + counts.Deleted + counts.Purged + counts.Sealed
 }
 
+// AddResultCounts takes the number of rows with each pb.LoadResult, by its value.
+func (counts *Counts) AddResultCounts(resultCounts []uint64) {
+	totals := map[pb.LoadResult]*uint64{
+		pb.LoadResult_LOAD_RESULT_LOADED: &counts.Loaded, pb.LoadResult_LOAD_RESULT_SUPERSEDED: &counts.Superseded,
+		pb.LoadResult_LOAD_RESULT_DELETED: &counts.Deleted, pb.LoadResult_LOAD_RESULT_PURGED: &counts.Purged,
+		pb.LoadResult_LOAD_RESULT_SEALED: &counts.Sealed,
+	}
+	for result, count := range resultCounts {
+		if total := totals[pb.LoadResult(result)]; total != nil {
+			*total += count
+		}
+	}
+}
+
 // Progress covers the batches that are finished. Other rows may be loaded too.
 type Progress struct {
 	Counts

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,8 @@ type Undo struct {
 	RowCount, SealedCount uint64
 	// LostPurges have left the history, and are no longer in Target.
 	LostPurges []*pb.Purge
+	// sealedKey is that of the first sealed row.
+	sealedKey []byte
 }
 
 // undoStep reads the rows of one purge.
@@ -37,13 +40,8 @@ type undoStep struct {
 	spans []keyspan.Span
 	// asOf is the timestamp at which the rows are read.
 	asOf client.Timestamp
-}
-
-// isRemoved reports whether purge has removed row, whose key it covers. A row that it has kept must not return: a later purge that is undone
-// only for other keys may have removed that.
-func isRemoved(purge *pb.Purge, row client.Row) bool {
-	_, isListed := slices.BinarySearchFunc(purge.Keys, row.Key, bytes.Compare)
-	return isListed || uint64(row.Timestamp) <= purge.Cutoff
+	// sealedKey is the lowest sealed key that countRows has found.
+	sealedKey []byte
 }
 
 func (undo *Undo) newStep(purge *pb.Purge) *undoStep {
@@ -67,7 +65,11 @@ func (undo *Undo) readPurgesThrough(ctx context.Context, timestamp client.Timest
 		if client.Timestamp(purge.CommitTimestamp) > timestamp {
 			break
 		}
-		purgeRowCount, purgeSealedCount, err := undo.newStep(purge).countRows(ctx)
+		step := undo.newStep(purge)
+		purgeRowCount, purgeSealedCount, err := step.countRows(ctx)
+		if undo.sealedKey == nil {
+			undo.sealedKey = step.sealedKey
+		}
 		switch {
 		case undo.dropIfLost(purge, err):
 		case err != nil:
@@ -95,74 +97,31 @@ func (undo *Undo) isLost(purge *pb.Purge) bool {
 
 // CheckMarks changes nothing, and fails if Run would be refused. It returns the other undone purges, which Run also exempts.
 func (undo *Undo) CheckMarks(ctx context.Context) (otherIDs []string, _ error) {
-	purges := undo.Target.Purges
-	undoneIDs, err := undo.importer.CheckTarget(ctx, undo.Target)
-	isNamed := map[string]bool{}
-	for index, purge := range slices.Backward(purges) {
-		isNamed[purge.Id] = true
-		others := slices.DeleteFunc(undoneIDs[purge.Id], func(purgeID string) bool { return isNamed[purgeID] })
-		if count := len(others) + len(purges) - index; count > pb.MaxUndonePurgeCount {
-			return nil, newInputError("the rows of purge %s need %d undone purges, above the limit of %d; export them with --at %d, "+
-				"and import parts of their span with --undo", purge.Id, count, pb.MaxUndonePurgeCount, purge.CommitTimestamp-1)
+	if !undo.importer.HasUndoJobs() {
+		return undo.checkLegacyMarks(ctx)
+	}
+	checked, err := undo.importer.Cluster.CheckUndo(ctx, undo.Target.newRequest())
+	return checked.GetOtherUndoneIds(), err
+}
+
+// Run stops the target's policy, marks the receipts undone, and loads the rows.
+func (undo *Undo) Run(ctx context.Context) (Progress, error) {
+	if !undo.importer.HasUndoJobs() {
+		return undo.runLegacyUndo(ctx)
+	}
+	result, err := undo.importer.RunUndoJob(ctx, undo.Target.newRequest())
+	for _, purgeID := range result.GetLostPurgeIds() {
+		lost := &pb.Purge{Id: purgeID}
+		if index := slices.IndexFunc(undo.Target.Purges, func(purge *pb.Purge) bool { return purge.Id == purgeID }); index >= 0 {
+			lost = undo.Target.Purges[index]
 		}
-		otherIDs = append(otherIDs, others...)
-	}
-	slices.Sort(otherIDs)
-	return slices.Compact(otherIDs), err
-}
-
-// repeatLastCheck is CheckTarget for the newest purge of target. A question or the rows of a file may have outdated the first check.
-func (importer *Importer) repeatLastCheck(ctx context.Context, target *UndoTarget) error {
-	_, err := importer.CheckTarget(ctx, &UndoTarget{Purges: target.Purges[max(len(target.Purges)-1, 0):], PolicyID: target.PolicyID})
-	return err
-}
-
-// Run holds the rows, stops the target's policy, marks the receipts undone, and loads the rows. It exempts every purge that
-// is already undone.
-func (undo *Undo) Run(ctx context.Context) (_ Progress, err error) {
-	importer, target := undo.importer, undo.Target
-	importer.Changes.holdsRows = true
-	defer func() { err = importer.Changes.Finish(err) }()
-	if err := importer.repeatLastCheck(ctx, target); err != nil {
-		return Progress{}, err
-	}
-	if err := undo.holdPlannedPurges(ctx); err != nil {
-		return Progress{}, err
-	}
-	isPlanned := map[string]bool{}
-	for _, purge := range target.Purges {
-		isPlanned[purge.Id] = true
-	}
-	err = importer.stopTarget(ctx, target, func(purge *pb.Purge) bool { return !undo.isLost(purge) })
-	if err == nil { // The policy may have purged since the plan, outside the holds.
-		err = undo.holdReadablePurges(ctx, slices.DeleteFunc(slices.Clone(target.Purges), func(purge *pb.Purge) bool { return isPlanned[purge.Id] }))
-	}
-	if err != nil {
-		return Progress{}, err
-	}
-	undoneIDs, err := importer.markTarget(ctx, target, false)
-	if err != nil {
-		return Progress{}, err
-	}
-	return undo.loadRows(ctx, undoneIDs)
-}
-
-// loadRows takes the result of markTarget.
-func (undo *Undo) loadRows(ctx context.Context, undoneIDs map[string][]string) (Progress, error) {
-	importer := undo.importer
-	shared := newLoader(importer.Cluster.Load, maxStreamCount, importer.BytesPerSecond, importer.OnProgress)
-	defer importer.StartTemporaryJobs(ctx, undo.Target.ListSpans(), undo.newStep(undo.Target.Purges[0]).asOf)()
-	for _, purge := range undo.Target.Purges {
-		step := undo.newStep(purge)
-		options := client.LoadOptions{AsOf: step.asOf, UndonePurgeIDs: undoneIDs[purge.Id]}
-		err := step.scanInParallel(ctx, false, func(ctx context.Context, rows iter.Seq2[client.Row, error]) error {
-			return shared.loadStream(ctx, rows, options, false)
-		})
-		if err != nil {
-			return shared.progress, fmt.Errorf("load the rows of purge %s: %w", purge.Id, err)
+		if !undo.isLost(lost) {
+			undo.LostPurges = append(undo.LostPurges, lost)
 		}
 	}
-	return shared.progress, nil
+	progress := Progress{SealedKey: undo.sealedKey}
+	progress.AddResultCounts(result.GetResultCounts())
+	return progress, err
 }
 
 // countRows returns the number of rows, and how many of those are sealed. It fails as the load would if they are no longer readable.
@@ -171,7 +130,8 @@ func (step *undoStep) countRows(ctx context.Context) (rowCount, sealedCount uint
 	if err != nil {
 		return 0, 0, fmt.Errorf("list the seals: %w", err)
 	}
-	var rowCounter, sealedCounter atomic.Uint64
+	var rowCounter atomic.Uint64
+	var sealedMutex sync.Mutex
 	err = step.scanInParallel(ctx, true, func(_ context.Context, rows iter.Seq2[client.Row, error]) error {
 		for row, err := range rows {
 			if err != nil {
@@ -180,12 +140,16 @@ func (step *undoStep) countRows(ctx context.Context) (rowCount, sealedCount uint
 			rowCounter.Add(1)
 			index := sort.Search(len(seals), func(index int) bool { return seals[index].EndsAfter(row.Key) })
 			if index < len(seals) && seals[index].ContainsKey(row.Key) {
-				sealedCounter.Add(1)
+				sealedMutex.Lock()
+				if sealedCount++; step.sealedKey == nil || bytes.Compare(row.Key, step.sealedKey) < 0 {
+					step.sealedKey = row.Key
+				}
+				sealedMutex.Unlock()
 			}
 		}
 		return nil
 	})
-	return rowCounter.Load(), sealedCounter.Load(), err
+	return rowCounter.Load(), sealedCount, err
 }
 
 // listSeals returns disjoint seals in key order, which include those of spans. It makes one call if the user may read their hull.
@@ -219,7 +183,7 @@ func (step *undoStep) scanInParallel(ctx context.Context, isKeysOnly bool,
 	scanParts := func(yield func(client.Row, error) bool) {
 		for part := range queue {
 			for row, err := range step.importer.Cluster.Scan(ctx, convertSpan(part), options).All() {
-				if err == nil && !isRemoved(step.purge, row) {
+				if err == nil && !step.purge.HasRemoved(row.Key, uint64(row.Timestamp)) {
 					continue
 				}
 				if !yield(row, err) {

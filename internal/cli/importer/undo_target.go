@@ -10,9 +10,6 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
-// A mark is final, and a policy's change lasts. So every undo resolves its targets, checks whatever could refuse it,
-// asks, and keeps the history. Only then does it stop their policies, mark their purges, and load.
-
 // UndoTarget has the purges that one reference names.
 type UndoTarget struct {
 	// Purges are oldest first.
@@ -77,36 +74,16 @@ func (target *UndoTarget) ListSpans() (spans []keyspan.Span) {
 	return keyspan.Merge(spans)
 }
 
-// CheckTarget changes nothing, and fails if a mark would, or if a policy that target does not stop would remove its rows again.
-// It returns, by purge ID, what each mark would return now.
-func (importer *Importer) CheckTarget(ctx context.Context, target *UndoTarget) (undoneIDs map[string][]string, _ error) {
-	if target.PolicyID == "" && target.Purges[0].PolicyId != "" {
-		purge := target.Purges[0]
-		policy, err := importer.findPolicy(ctx, purge.PolicyId, GetHull(target.ListSpans()))
-		if err != nil {
-			return nil, err
-		} else if policy != nil {
-			return nil, pb.NewRunningPolicyError(purge.Id, purge.PolicyId)
-		}
+// newRequest returns the undo of target from the history, with a new ID.
+func (target *UndoTarget) newRequest() *pb.UndoRequest {
+	request := &pb.UndoRequest{Id: client.NewUndoID()}
+	for _, purge := range target.Purges {
+		request.PurgeIds = append(request.PurgeIds, purge.Id)
 	}
-	return importer.markTarget(ctx, target, true)
-}
-
-// markTarget returns the result of each mark, by purge ID.
-func (importer *Importer) markTarget(ctx context.Context, target *UndoTarget, isDryRun bool) (undoneIDs map[string][]string, err error) {
-	undoneIDs, options := map[string][]string{}, client.UndoOptions{PolicyID: target.PolicyID, IsDryRun: isDryRun}
-	for _, purge := range slices.Backward(target.Purges) { // A later purge also covers the rows of the earlier ones.
-		if !isDryRun {
-			importer.Changes.BeginMarks(purge.Id)
-		}
-		undoneIDs[purge.Id], err = importer.Cluster.MarkPurgeUndoneWithOptions(ctx, purge.Id, options)
-		if err != nil {
-			return nil, fmt.Errorf("mark purge %s undone: %w", purge.Id, err)
-		} else if !isDryRun {
-			importer.Changes.ConfirmMarks(purge.Id)
-		}
+	if target.PolicyID != "" {
+		request.PolicyIds = []string{target.PolicyID}
 	}
-	return undoneIDs, nil
+	return request
 }
 
 // findPolicy returns the current policy with that ID which overlaps span, or nil.
@@ -119,35 +96,4 @@ func (importer *Importer) findPolicy(ctx context.Context, policyID string, span 
 		}
 	}
 	return nil, nil
-}
-
-// StopPolicy makes the policy with that ID keep its rows forever, if it is current and overlaps span.
-func (importer *Importer) StopPolicy(ctx context.Context, policyID string, span keyspan.Span) error {
-	policy, err := importer.findPolicy(ctx, policyID, span)
-	if policy == nil {
-		return err
-	}
-	_, err = importer.Cluster.SetRetention(ctx, policy.Span, client.KeepForever, client.RetentionOptions{IfPolicyID: policyID})
-	importer.Changes.recordPolicyStop(policyID, err)
-	if err != nil {
-		return fmt.Errorf("make %s keep its rows forever, instead of for %s: %w", policyID, policy.Keep, err)
-	}
-	importer.PrintNotice("The span of %s now keeps its rows forever, instead of for %s.", policyID, policy.Keep)
-	return nil
-}
-
-// stopTarget stops the policy of target, if it names one, and adds the selected purges that were not listed before.
-func (importer *Importer) stopTarget(ctx context.Context, target *UndoTarget, isSelected func(*pb.Purge) bool) error {
-	if target.PolicyID == "" {
-		return nil
-	}
-	err := importer.StopPolicy(ctx, target.PolicyID, GetHull(append(target.ListSpans(), target.policySpans...)))
-	if err != nil {
-		return err
-	}
-	current, err := importer.FindPolicyTarget(ctx, target.PolicyID)
-	if err == nil {
-		target.Purges = slices.DeleteFunc(current.Purges, func(purge *pb.Purge) bool { return !isSelected(purge) })
-	}
-	return err
 }

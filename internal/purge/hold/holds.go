@@ -35,6 +35,8 @@ type Owner struct {
 	HasQuota bool
 	// Tenants are the users who have a quota and may create holds. Each has a reserve.
 	Tenants []string
+	// undoID is set for the holds of that undo.
+	undoID string
 }
 
 // ListHolds returns the node's immutable copy of the holds, by name.
@@ -120,14 +122,16 @@ func (manager *Manager) putHold(policy *shardpb.GCPolicy, request *pb.CreateHold
 			Hold: &pb.Hold{Name: request.Name, Span: request.Span, Timestamp: request.Timestamp, Principal: owner.Principal, IsPending: true},
 		}
 		policy.Holds, record.RemainingNanoseconds = append(policy.Holds, record), int64(duration)
-		if duration != 0 && request.IsForUndo {
-			record.HistoryStart = shardpb.HistoryStartOfUndo
+		if owner.undoID != "" {
+			record.Hold.UndoId, record.Hold.IsPending, record.HistoryStart = owner.undoID, false, shardpb.HistoryStartOfUndo
 		} else if duration != 0 {
 			record.HistoryStart = shardpb.HistoryStartAtCreation
 		}
 		if failure := checkHoldQuota(policy, owner, duration != 0); failure != nil {
 			return failure
 		}
+	} else if record.Hold.UndoId != owner.undoID {
+		return newUndoHoldError(record.Hold)
 	} else if owner.IsReader && record.Hold.Principal != owner.Principal {
 		return pb.NewError(denied, "the hold %q belongs to another user", request.Name)
 	} else if !isRenewal(request, owner, record) {
@@ -251,7 +255,11 @@ func (manager *Manager) ReleaseHold(request *pb.ReleaseHoldRequest, principal st
 		}
 		released = record.Hold
 		removeHold(policy, record)
-		return true, authorize(released)
+		failure := authorize(released)
+		if failure == nil && released.UndoId != "" {
+			failure = newUndoHoldError(released)
+		}
+		return true, failure
 	}, func(isFound bool, failure *pb.Error) {
 		if !isFound {
 			released = nil

@@ -63,7 +63,7 @@ func (holds *holdMaintenance) observeVersions(policy *shardpb.GCPolicy, now time
 func (holds *holdMaintenance) getDueTime(record *shardpb.HoldRecord, now time.Duration) time.Duration {
 	firstSeenTime, isKnown := holds.firstSeenTimes[record.Version]
 	remaining := time.Duration(record.RemainingNanoseconds)
-	if !isKnown || remaining == 0 || now-firstSeenTime < min(remaining, countdownInterval) {
+	if !isKnown || remaining == 0 || record.Hold.UndoId != "" || now-firstSeenTime < min(remaining, countdownInterval) {
 		return 0
 	}
 	return now - firstSeenTime
@@ -110,7 +110,13 @@ func (manager *Manager) maintainHold(hold *pb.Hold) {
 		return
 	}
 	isolationTime := hlc.Timestamp(hold.Timestamp).Add(manager.GetRetention().getIsolationAge())
-	if hold.ExpirationTimestamp != 0 && min(options.Clock.GetPhysicalTime(), hlc.Timestamp(hold.ExpirationTimestamp)) < isolationTime {
+	heldThrough := options.Clock.GetPhysicalTime()
+	if hold.UndoId != "" {
+		manager.OnUndoHold(hold.UndoId)
+	} else {
+		heldThrough = min(heldThrough, hlc.Timestamp(hold.ExpirationTimestamp))
+	}
+	if hold.ExpirationTimestamp != 0 && heldThrough < isolationTime {
 		return
 	}
 	manager.splitAtBounds(holdTask{taskSplit, hold.Name}, hold.Span)

@@ -43,6 +43,8 @@ type Manager struct {
 	CheckChange func() *pb.Error
 	// CheckTimestamp refuses a timestamp that is too far ahead for a read. It is set before the loop runs.
 	CheckTimestamp func(parameter string, timestamp hlc.Timestamp, done func(*pb.Error))
+	// OnUndoHold runs repeatedly on the directory's leader for each hold of an undo. It is set before the loop runs.
+	OnUndoHold func(undoID string)
 }
 
 // NewManager returns a manager that knows no policy before Start.

@@ -185,7 +185,9 @@ func (progress *Progress) listReadDelays(purge *pb.Purge) (delays []*pb.ErasureD
 			continue
 		}
 		message := fmt.Sprintf("the hold %q keeps the rows readable until it is released", hold.Name)
-		if hold.ExpirationTimestamp != 0 {
+		if hold.UndoId != "" {
+			message += " by the end of its undo; see 'tidemark undo list'"
+		} else if hold.ExpirationTimestamp != 0 {
 			message += " or expires at " + formatTime(hlc.Timestamp(hold.ExpirationTimestamp))
 		}
 		delays = append(delays, &pb.ErasureDelay{Reason: pb.ErasureDelayReason_ERASURE_DELAY_REASON_GC_HOLD, Message: message, HoldName: hold.Name})

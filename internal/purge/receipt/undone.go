@@ -36,7 +36,7 @@ func (cache *undoneCache) addReceipt(receipt *shardpb.Receipt) {
 
 // CheckUndo is MarkUndone without the mark. It also fails if the loads would wait in vain for the ledger to have that.
 func (service *Service) CheckUndo(purge *pb.Purge, policyID string, done func(undoneIDs []string, failure *pb.Error)) {
-	service.checkUndo(purge, policyID, func(undoneIDs []string, _ *pb.Precondition, failure *pb.Error) {
+	service.PrepareMark(purge, policyID, func(undoneIDs []string, _ *pb.Precondition, failure *pb.Error) {
 		if failure != nil {
 			done(nil, failure)
 		} else {
@@ -45,8 +45,9 @@ func (service *Service) CheckUndo(purge *pb.Purge, policyID string, done func(un
 	})
 }
 
-// checkUndo also returns the precondition under which purge still replaces no other receipt, or nil if that does not matter.
-func (service *Service) checkUndo(purge *pb.Purge, policyID string, done func(undoneIDs []string, unreplaced *pb.Precondition, _ *pb.Error)) {
+// PrepareMark calls done with the result that MarkUndone would have, and with the precondition
+// under which purge still replaces no other receipt, or nil if that does not matter.
+func (service *Service) PrepareMark(purge *pb.Purge, policyID string, done func(undoneIDs []string, unreplaced *pb.Precondition, _ *pb.Error)) {
 	listIDs := func(unreplaced *pb.Precondition) {
 		service.listUndoneIDs(purge, func(undoneIDs []string, failure *pb.Error) { done(undoneIDs, unreplaced, failure) })
 	}
@@ -75,12 +76,12 @@ func (service *Service) checkUndo(purge *pb.Purge, policyID string, done func(un
 // MarkUndone gives purge, a published receipt, the state PURGE_STATE_UNDONE. policyID is that of MarkPurgeUndoneRequest, and fence
 // that of WriteUndoneMarks. It calls done with its own ID, and those of the undone purges that overlap it and did not commit before it.
 func (service *Service) MarkUndone(purge *pb.Purge, policyID string, fence *pb.Precondition, done func(undoneIDs []string, failure *pb.Error)) {
-	service.checkUndo(purge, policyID, func(undoneIDs []string, unreplaced *pb.Precondition, failure *pb.Error) {
+	service.PrepareMark(purge, policyID, func(undoneIDs []string, unreplaced *pb.Precondition, failure *pb.Error) {
 		if failure != nil {
 			done(nil, failure)
 			return
 		}
-		write := newMarkWrite([]string{purge.Id}, fence)
+		write := NewMarkWrite([]string{purge.Id}, fence)
 		if unreplaced != nil {
 			write.Precondition, write.Preconditions = nil, []*pb.Precondition{unreplaced}
 			if fence != nil {
@@ -99,10 +100,11 @@ func (service *Service) MarkUndone(purge *pb.Purge, policyID string, fence *pb.P
 
 // WriteUndoneMarks marks all of purgeIDs, which are distinct, or none. fence, unless it is nil, is the precondition.
 func (service *Service) WriteUndoneMarks(purgeIDs []string, fence *pb.Precondition, done func(*pb.Error)) {
-	service.writeRows(newMarkWrite(purgeIDs, fence), done)
+	service.writeRows(NewMarkWrite(purgeIDs, fence), done)
 }
 
-func newMarkWrite(purgeIDs []string, fence *pb.Precondition) *pb.WriteRequest {
+// NewMarkWrite returns the write of WriteUndoneMarks.
+func NewMarkWrite(purgeIDs []string, fence *pb.Precondition) *pb.WriteRequest {
 	write := &pb.WriteRequest{Precondition: fence}
 	for _, purgeID := range purgeIDs {
 		write.Mutations = append(write.Mutations, &pb.Mutation{Key: []byte(undonePrefix + purgeID)})

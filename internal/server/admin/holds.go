@@ -43,9 +43,6 @@ func (service *purgeService) CreateHold(ctx context.Context, request *pb.CreateH
 		owner := hold.Owner{Principal: caller.Name, IsReader: denial != nil, HasQuota: !isAdministrator}
 		if owner.HasQuota {
 			policy, failure := server.Node.Access.GetPolicy(caller.Name)
-			if failure == nil && request.IsForUndo && !request.IsRenewal { // A renewal creates no hold.
-				failure = policy.AuthorizeUndo(caller.Name, []*pb.Span{request.Span})
-			}
 			if failure != nil {
 				done(nil, failure)
 				return

@@ -1,4 +1,4 @@
-// Package admin implements the Admin, Fleet, Purges, Loads, Retention, Roles, RateLimits and Health services.
+// Package admin implements the Admin, Fleet, Purges, Loads, Undos, Retention, Roles, RateLimits and Health services.
 // Each service's file declares its guards.
 package admin
 
@@ -26,6 +26,7 @@ func (server *Server) RegisterServices() {
 	purges := &purgeService{server: server, catalog: server.NewPurgeCatalog()}
 	pb.RegisterPurgesServer(newRegistrar(purgeMethods), purges)
 	pb.RegisterLoadsServer(newRegistrar(loadMethods), &loadService{server: server, purges: purges})
+	pb.RegisterUndosServer(newRegistrar(undoMethods), &undoService{server: server})
 	pb.RegisterRetentionServer(newRegistrar(retentionMethods), &retentionService{server: server, purges: purges})
 	pb.RegisterFeedServer(newRegistrar(feedMethods), &feedService{server: server})
 	pb.RegisterBackupsServer(newRegistrar(backupMethods), &backupService{server: server})

@@ -173,38 +173,38 @@ class CheckPurgeResponse(_message.Message):
     def __init__(self, cutoff: _Optional[int] = ..., earlier_purge_id: _Optional[str] = ..., is_interrupted: bool = ...) -> None: ...
 
 class Hold(_message.Message):
-    __slots__ = ("name", "span", "timestamp", "expiration_timestamp", "principal", "is_pending")
+    __slots__ = ("name", "span", "timestamp", "expiration_timestamp", "principal", "is_pending", "undo_id")
     NAME_FIELD_NUMBER: _ClassVar[int]
     SPAN_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     EXPIRATION_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
     IS_PENDING_FIELD_NUMBER: _ClassVar[int]
+    UNDO_ID_FIELD_NUMBER: _ClassVar[int]
     name: str
     span: _kv_pb2.Span
     timestamp: int
     expiration_timestamp: int
     principal: str
     is_pending: bool
-    def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., timestamp: _Optional[int] = ..., expiration_timestamp: _Optional[int] = ..., principal: _Optional[str] = ..., is_pending: bool = ...) -> None: ...
+    undo_id: str
+    def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., timestamp: _Optional[int] = ..., expiration_timestamp: _Optional[int] = ..., principal: _Optional[str] = ..., is_pending: bool = ..., undo_id: _Optional[str] = ...) -> None: ...
 
 class CreateHoldRequest(_message.Message):
-    __slots__ = ("name", "span", "timestamp", "duration_seconds", "fence", "is_renewal", "is_for_undo")
+    __slots__ = ("name", "span", "timestamp", "duration_seconds", "fence", "is_renewal")
     NAME_FIELD_NUMBER: _ClassVar[int]
     SPAN_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     DURATION_SECONDS_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
     IS_RENEWAL_FIELD_NUMBER: _ClassVar[int]
-    IS_FOR_UNDO_FIELD_NUMBER: _ClassVar[int]
     name: str
     span: _kv_pb2.Span
     timestamp: int
     duration_seconds: int
     fence: _kv_pb2.Fence
     is_renewal: bool
-    is_for_undo: bool
-    def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., timestamp: _Optional[int] = ..., duration_seconds: _Optional[int] = ..., fence: _Optional[_Union[_kv_pb2.Fence, _Mapping]] = ..., is_renewal: bool = ..., is_for_undo: bool = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., timestamp: _Optional[int] = ..., duration_seconds: _Optional[int] = ..., fence: _Optional[_Union[_kv_pb2.Fence, _Mapping]] = ..., is_renewal: bool = ...) -> None: ...
 
 class ListHoldsRequest(_message.Message):
     __slots__ = ()

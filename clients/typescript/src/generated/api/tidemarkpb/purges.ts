@@ -291,6 +291,7 @@ export interface Hold {
   expirationTimestamp: bigint;
   principal: string;
   isPending: boolean;
+  undoId: string;
 }
 
 export interface CreateHoldRequest {
@@ -300,7 +301,6 @@ export interface CreateHoldRequest {
   durationSeconds: number;
   fence: Fence | undefined;
   isRenewal: boolean;
-  isForUndo: boolean;
 }
 
 export interface ListHoldsRequest {
@@ -1368,7 +1368,15 @@ export const CheckPurgeResponse: MessageFns<CheckPurgeResponse> = {
 };
 
 function createBaseHold(): Hold {
-  return { name: "", span: undefined, timestamp: 0n, expirationTimestamp: 0n, principal: "", isPending: false };
+  return {
+    name: "",
+    span: undefined,
+    timestamp: 0n,
+    expirationTimestamp: 0n,
+    principal: "",
+    isPending: false,
+    undoId: "",
+  };
 }
 
 export const Hold: MessageFns<Hold> = {
@@ -1396,6 +1404,9 @@ export const Hold: MessageFns<Hold> = {
     }
     if (message.isPending !== false) {
       writer.uint32(48).bool(message.isPending);
+    }
+    if (message.undoId !== "") {
+      writer.uint32(1442).string(message.undoId);
     }
     return writer;
   },
@@ -1461,6 +1472,14 @@ export const Hold: MessageFns<Hold> = {
             message.isPending = reader.bool();
             continue;
           }
+          case 180: {
+            if (tag !== 1442) {
+              break;
+            }
+
+            message.undoId = reader.string();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1486,20 +1505,13 @@ export const Hold: MessageFns<Hold> = {
       : 0n;
     message.principal = object.principal ?? "";
     message.isPending = object.isPending ?? false;
+    message.undoId = object.undoId ?? "";
     return message;
   },
 };
 
 function createBaseCreateHoldRequest(): CreateHoldRequest {
-  return {
-    name: "",
-    span: undefined,
-    timestamp: 0n,
-    durationSeconds: 0,
-    fence: undefined,
-    isRenewal: false,
-    isForUndo: false,
-  };
+  return { name: "", span: undefined, timestamp: 0n, durationSeconds: 0, fence: undefined, isRenewal: false };
 }
 
 export const CreateHoldRequest: MessageFns<CreateHoldRequest> = {
@@ -1524,9 +1536,6 @@ export const CreateHoldRequest: MessageFns<CreateHoldRequest> = {
     }
     if (message.isRenewal !== false) {
       writer.uint32(48).bool(message.isRenewal);
-    }
-    if (message.isForUndo !== false) {
-      writer.uint32(560).bool(message.isForUndo);
     }
     return writer;
   },
@@ -1592,14 +1601,6 @@ export const CreateHoldRequest: MessageFns<CreateHoldRequest> = {
             message.isRenewal = reader.bool();
             continue;
           }
-          case 70: {
-            if (tag !== 560) {
-              break;
-            }
-
-            message.isForUndo = reader.bool();
-            continue;
-          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1623,7 +1624,6 @@ export const CreateHoldRequest: MessageFns<CreateHoldRequest> = {
     message.durationSeconds = object.durationSeconds ?? 0;
     message.fence = (object.fence !== undefined && object.fence !== null) ? Fence.fromPartial(object.fence) : undefined;
     message.isRenewal = object.isRenewal ?? false;
-    message.isForUndo = object.isForUndo ?? false;
     return message;
   },
 };

@@ -81,19 +81,5 @@ func (changes *UndoChanges) Finish(err error) error {
 	addPart("these policies may be stopped", changes.policyIDs)
 	addPart("these purges are marked undone", confirmedIDs)
 	addPart("these purges may be marked undone", unconfirmedIDs)
-	return &IncompleteUndoError{cause: err, changes: strings.Join(parts, "; ")}
+	return &IncompleteUndoError{cause: err, changes: strings.Join(parts, "; ") + "; " + rerunAdvice}
 }
-
-// IncompleteUndoError is the failure of an undo that may have stopped a policy or marked a purge.
-type IncompleteUndoError struct {
-	cause   error
-	changes string
-}
-
-// Error returns the cause, followed by the changes.
-func (err *IncompleteUndoError) Error() string {
-	return fmt.Sprintf("%v; %s; repeat the command to finish the undo", err.cause, err.changes)
-}
-
-// Unwrap returns the cause.
-func (err *IncompleteUndoError) Unwrap() error { return err.cause }

@@ -1,5 +1,4 @@
-// Package undojob is an exhaustive model of an undo that the server runs as a durable job. See journal/undo-job.md.
-package undojob
+package undo
 
 import (
 	"testing"
@@ -7,13 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// One purge of a current retention policy covers two shards. Two leaders of the directory run the job. Each decides
+// An exhaustive model of a job. One purge of a current retention policy covers two shards. Two leaders of the directory run the job. Each decides
 // on a step from the state that it reads, and that step takes effect at any later time.
 const shardCount, leaderCount = 2, 2
 
 // rules each enable one part of the design.
 type rules struct {
 	waitsForHolds, fencesByPhase, waitsForLedger, stopsPolicyFirst, holdsUntilDone, checksRolesAtApply, fencesPolicyStop, cancelsOnlyHolding bool
+	listsAfterStop, releasesAfterEnd                                                                                                         bool
 }
 
 type phase uint8
@@ -21,6 +21,7 @@ type phase uint8
 const (
 	phaseHolding phase = iota
 	phaseCommitted
+	phaseLoading
 	phaseDone
 	phaseRefused
 )
@@ -33,6 +34,8 @@ const (
 	stepRefuse
 	stepCommit
 	stepStopPolicy
+	stepMarkLater
+	stepRelease
 	stepCopy
 	stepFinish
 )
@@ -40,6 +43,8 @@ const (
 type step struct {
 	kind  stepKind
 	shard int
+	// listsLaterPurge is set if the listing of a stepMarkLater has found that purge.
+	listsLaterPurge bool
 }
 
 type shardState struct {
@@ -55,6 +60,8 @@ type state struct {
 	// The mark is in the write that commits the job. isPolicyReplaced is set once an operator has set another policy after the job.
 	isMarked, isInLedger, isPolicyStopped, isPolicyReplaced, isRevoked bool
 	hasLoadedWhileRevoked, hasStoppedLaterPolicy                       bool
+	// The policy can make one more purge until it stops.
+	hasLaterPurge, isLaterPurgeMarked bool
 }
 
 func (current state) findViolation() string {
@@ -71,6 +78,8 @@ func (current state) findViolation() string {
 	switch {
 	case current.phase == phaseRefused && (current.isMarked || current.isPolicyStopped):
 		return "a refused undo has changed something"
+	case current.phase == phaseDone && current.hasLaterPurge && !current.isLaterPurgeMarked:
+		return "a purge of the policy is not undone"
 	case current.hasLoadedWhileRevoked:
 		return "a load has followed the revocation"
 	case current.hasStoppedLaterPolicy:
@@ -82,25 +91,31 @@ func (current state) findViolation() string {
 // listSteps returns what a leader may decide on after reading current.
 func (current state) listSteps(design rules) (steps []step) {
 	isHeld, isCopied := true, true
-	mayCopy := current.phase == phaseCommitted && !current.isRevoked &&
-		(current.isInLedger || !design.waitsForLedger) && (current.isPolicyStopped || !design.stopsPolicyFirst)
+	mayCopy := (current.phase == phaseLoading || current.phase == phaseCommitted && !design.stopsPolicyFirst) && !current.isRevoked &&
+		(current.isInLedger || !design.waitsForLedger)
 	for index, shard := range current.shards {
 		isHeld, isCopied = isHeld && shard.isHeld, isCopied && shard.isCopied
 		switch {
 		case current.phase == phaseHolding && !shard.hasHistory:
 			steps = append(steps, step{kind: stepRefuse})
 		case current.phase == phaseHolding && !shard.isHeld:
-			steps = append(steps, step{stepLogHold, index})
+			steps = append(steps, step{kind: stepLogHold, shard: index})
 		case mayCopy && !shard.isCopied:
-			steps = append(steps, step{stepCopy, index})
+			steps = append(steps, step{kind: stepCopy, shard: index})
 		}
+	}
+	if current.phase == phaseCommitted && (current.isPolicyStopped || !design.listsAfterStop) {
+		steps = append(steps, step{kind: stepMarkLater, listsLaterPurge: current.hasLaterPurge})
+	}
+	if current.phase == phaseDone || current.phase == phaseRefused || current.phase == phaseHolding && !design.releasesAfterEnd {
+		steps = append(steps, step{kind: stepRelease})
 	}
 	switch {
 	case current.phase == phaseHolding && (isHeld || !design.waitsForHolds):
 		steps = append(steps, step{kind: stepCommit})
 	case current.phase == phaseCommitted && !current.isPolicyStopped:
 		steps = append(steps, step{kind: stepStopPolicy})
-	case current.phase == phaseCommitted && isCopied:
+	case current.phase == phaseLoading && isCopied:
 		steps = append(steps, step{kind: stepFinish})
 	}
 	return steps
@@ -115,6 +130,12 @@ func (current *state) applyStep(applied step, design rules) {
 		current.phase = phaseRefused
 	case applied.kind == stepCommit && isHolding && !current.isRevoked:
 		current.phase, current.isMarked = phaseCommitted, true
+	case applied.kind == stepMarkLater && current.phase == phaseCommitted && current.isPolicyStopped && !current.isRevoked:
+		current.phase, current.isLaterPurgeMarked = phaseLoading, applied.listsLaterPurge
+	case applied.kind == stepRelease:
+		for index := range current.shards {
+			current.shards[index].isHeld = false
+		}
 	case applied.kind == stepStopPolicy && current.isPolicyReplaced:
 		current.hasStoppedLaterPolicy = !design.fencesPolicyStop
 	case applied.kind == stepStopPolicy:
@@ -140,17 +161,17 @@ func (current state) listSuccessors(design rules) (successors []state) {
 		addSuccessor(pending.kind != stepNone, func(next *state) { next.pending[leader] = step{} }) // The leader stops.
 		addSuccessor(pending.kind != stepNone, func(next *state) { next.pending[leader] = step{}; next.applyStep(pending, design) })
 	}
-	hasEnded := current.phase == phaseDone || current.phase == phaseRefused
 	for index, shard := range current.shards {
-		addSuccessor(shard.isHeld && (hasEnded || !design.holdsUntilDone), func(next *state) { next.shards[index].isHeld = false })
+		addSuccessor(shard.isHeld && !design.holdsUntilDone, func(next *state) { next.shards[index].isHeld = false })
 		addSuccessor(!shard.isHeld, func(next *state) { next.shards[index].hasHistory = false })
 		addSuccessor(!current.isPolicyStopped, func(next *state) { next.shards[index].hasRows = false })
 	}
+	addSuccessor(!current.isPolicyStopped, func(next *state) { next.hasLaterPurge = true })
 	addSuccessor(current.isMarked, func(next *state) { next.isInLedger = true })
 	addSuccessor(true, func(next *state) { next.isRevoked = !next.isRevoked })
 	addSuccessor(current.phase == phaseDone, func(next *state) { next.isPolicyReplaced = true })
 	addSuccessor(current.phase == phaseHolding || current.phase == phaseCommitted && !design.cancelsOnlyHolding, func(next *state) {
-		next.phase = phaseRefused // The user cancels.
+		next.phase = phaseRefused // The user cancels, or the job times out.
 	})
 	return successors
 }
@@ -187,7 +208,7 @@ func explore(design rules) (violation string, stateCount int) {
 	return "", len(predecessors)
 }
 
-func TestUndoJob(t *testing.T) {
+func TestUndoJobModel(t *testing.T) {
 	const lostRows = "a marked purge has lost its rows"
 	for name, variant := range map[string]struct {
 		breakRules func(*rules)
@@ -201,10 +222,12 @@ func TestUndoJob(t *testing.T) {
 		"copy before the stop":       {func(design *rules) { design.stopsPolicyFirst = false }, "the policy has removed the rows again"},
 		"roles checked by a leader":  {func(design *rules) { design.checksRolesAtApply = false }, "a load has followed the revocation"},
 		"stop without the policy ID": {func(design *rules) { design.fencesPolicyStop = false }, "a delayed step has stopped a later policy"},
+		"listing before the stop":    {func(design *rules) { design.listsAfterStop = false }, "a purge of the policy is not undone"},
+		"release of a prepared job":  {func(design *rules) { design.releasesAfterEnd = false }, lostRows},
 		"cancel after the mark":      {func(design *rules) { design.cancelsOnlyHolding = false }, "a refused undo has changed something"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			design := rules{true, true, true, true, true, true, true, true}
+			design := rules{true, true, true, true, true, true, true, true, true, true}
 			variant.breakRules(&design)
 			actual, stateCount := explore(design)
 			t.Logf("%d states", stateCount)
