@@ -125,6 +125,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Snapshots as table files](file-snapshots.md)
 - [Shards of 5 GiB](large-shards.md)
 - [Large shards for an upgraded cluster](consolidation.md)
+- [A restore that builds each table once](restored-tables.md)
 - [Checks of size and age](size-and-age.md)
 - [Asynchronous direct writes of the log](direct-log-writes.md)
 - [Compressing log entries](entry-compression.md)

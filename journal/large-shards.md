@@ -38,23 +38,10 @@ Without an operation, the p99 of writes and reads was 19 and 15 ms, or 25 and 21
 | Erasure of ten tenants, and of the rows that those deletes hid in every channel | 142 s, within a deadline of 3 min | 64; 60 in its first minute | Each replica wrote twice its size, at about 60 MB/s. The default deadline needs no such rate. |
 
 No run had a wrong answer or a failed call. In a separate upgrade from 0.13.0, four idle shards of about 60 MiB became one within a minute of the finalization. After a few seconds of load they did not merge within three minutes, presumably because a peak rate takes that long to decay.
+An upgraded cluster now has [a rule of its own](consolidation.md), and a restore [ships tables](restored-tables.md).
 
 ## What remains
 
-- A merge by size ends at half of the limit, so an upgraded cluster reaches about 2.6 GiB per shard, and the rest only by growth. Pre-split shards never merge by themselves.
 - A merge logs its rows. Both shards usually share a cell, so each replica could adopt its own copy of the source's tables, once all have applied the freeze. That would cost nothing.
 - A start that suspects a table reads its whole shard before it serves, which now takes five times as long.
 - The scheduler subtracts the whole input of running compactions from the free space. On a nearly full disk, one large erasure therefore delays the other rewrites.
-
-## A restore that builds each table once
-
-It is not built. A restore now makes shards of 8 GiB of rows instead of 384 MiB, and sends each ascending keys, so that a merge keeps its full tables. That was not measured.
-Every row still passes through five logs and write buffers. The design without that:
-
-1. The leader's node sorts a span's rows into tables, with a `SnapshotWriter`. The shard is closed, and has no other writes.
-2. It logs one entry with the tables' digest, and installs them as its checkpoint at that entry. A follower cannot apply that entry, and asks for a snapshot.
-3. The span is finished once a quorum has that *checkpoint*, not the entry.
-
-The difficulty is between 2 and 3: the entry is committed while one disk has its rows. If that fails, no voter can apply its log, and an election would choose one without the rows.
-So the entry must be revocable by a later one, or each replica must hold the tables before it is logged, as a transfer that the entry then names. The second is simpler: the receiver
-already keeps uninstalled tables with their watermark. It needs those tables to survive a restart, a rule for a learner that joins in between, and a model of both.

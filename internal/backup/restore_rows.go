@@ -12,6 +12,8 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/placement"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -130,7 +132,7 @@ func (step *restoreStep) copyRows() error {
 	}
 	finished, work := pb.ConvertSpans(step.record.FinishedSpans), step.newDispatcher()
 	rowCount, rowBytes := step.record.Restore.RestoredRowCount, step.record.Restore.RestoredRowBytes
-	work.listCandidates, work.mayForward = step.listLeader, true
+	work.listCandidates, work.mayForward = step.listBuilders, true
 	work.onSuccess = func(request *backuppb.WorkRequest, response *backuppb.WorkResponse) *backuppb.WorkRequest {
 		run, part := response.Run, request.RestoreRows
 		finished, rowCount, rowBytes = append(finished, run.Span.GetKeySpan()), rowCount+run.RowCount, rowBytes+run.RowBytes
@@ -143,7 +145,7 @@ func (step *restoreStep) copyRows() error {
 	}
 	requests := step.listPartRequests(plan.Parts, subtractSpans(step.listTargetSpans(), finished))
 	requests = interleaveByShard(requests, 2*maxNodeWorkCount*max(len(step.listActiveNodes()), 1), func(request *backuppb.WorkRequest) uint64 {
-		return step.Routes.Find(request.RestoreRows.Span.Start).GetShard().GetId()
+		return step.findRoute(request).GetShard().GetId()
 	})
 	return step.runWithProgress(work, requests, func(record *backuppb.RestoreRecord) {
 		finished = keyspan.Merge(finished)
@@ -174,9 +176,17 @@ func interleaveByShard[Request any](requests []Request, groupSize int, getShardI
 	return interleaved
 }
 
-// listLeader returns the node from which the request's rows need not be forwarded.
-func (step *restoreStep) listLeader(request *backuppb.WorkRequest) []identity.NodeID {
-	if leader := step.Routes.Find(request.RestoreRows.Span.Start).GetLeaderNodeId(); leader != 0 {
+// findRoute returns that of the request's last keys. A shard begins at a row, and so after the start of its first request.
+func (step *restoreStep) findRoute(request *backuppb.WorkRequest) *pb.Route {
+	return step.Routes.FindEdge(getPartSpan(request.RestoreRows), true).Route
+}
+
+// listBuilders returns the nodes that can make tables of the request's rows, or else the one from which they need not be forwarded.
+func (step *restoreStep) listBuilders(request *backuppb.WorkRequest) []identity.NodeID {
+	route := step.findRoute(request)
+	if route != nil && request.HoldTimestamp == 0 && version.RestoredTables.IsEnabled(step.Directory.GetClusterVersion()) {
+		return placement.GetVoters(route.Shard)
+	} else if leader := route.GetLeaderNodeId(); leader != 0 {
 		return []identity.NodeID{identity.NodeID(leader)}
 	}
 	return nil

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 
@@ -32,6 +33,9 @@ type rowRestorer struct {
 	heldPurges purgeIndex
 	// lastEnd ends the last command. The bounds come from restored keys, so that no purged key reaches a log.
 	lastEnd []byte
+	// usesTables permits table, which is nil between two tables.
+	usesTables bool
+	table      *restoredTable
 	// activeCount is the number of commands in progress, and onResult resumes the task if it waits for one.
 	activeCount int
 	onResult    func(*pb.Error)
@@ -137,25 +141,64 @@ func (task *task) findFirstKey(opened *repository.Repository, request *backuppb.
 
 // restoreRows returns once none of its commands is in progress.
 func (task *task) restoreRows(opened *repository.Repository, request *backuppb.WorkRequest) (*backuppb.Run, error) {
-	restorer, err := task.openPart(opened, request, request.RestoreRows)
-	if err != nil {
-		return nil, err
-	}
-	reader := restorer.reader
-	run := &backuppb.Run{Span: pb.NewSpan(reader.Span)}
-	for isComplete := false; !isComplete && err == nil && restorer.err == nil; {
-		var commands []*shardpb.Restore
-		err = task.runBlocking(func() error {
-			records, err := reader.ReadRecords(task.Tuning.PageBytes)
-			commands, isComplete = restorer.makeCommands(records, run), len(records) == 0
-			return err
-		})
-		for index := 0; index < len(commands) && err == nil; index++ {
-			restorer.sendCommand(commands[index])
+	run, part := &backuppb.Run{}, request.RestoreRows
+	for failureCount := 0; ; failureCount++ {
+		restorer, err := task.openPart(opened, request, part)
+		if err != nil {
+			return nil, err
+		}
+		restorer.usesTables = request.HoldTimestamp == 0 && failureCount < maxTableFailureCount
+		run.Span = &pb.Span{Start: request.RestoreRows.Span.Start, End: restorer.reader.Span.End}
+		err = restorer.copyRows(run)
+		restorer.closeTable(nil)
+		if err == nil {
+			restorer.copyHeldTombstones()
+		}
+		restorer.waitForCommands(0)
+		if restorer.err != nil || !errors.Is(err, errTableFailed) {
+			task.stats.RestoredBytes += run.RowBytes
+			return run, cmp.Or(restorer.err, err)
+		} else if restorer.lastEnd != nil {
+			part = narrowPart(part, keyspan.Span{Start: restorer.lastEnd, End: part.Span.End})
 		}
 	}
+}
+
+// copyRows adds the sizes of the rows below restorer.lastEnd to run.
+func (restorer *rowRestorer) copyRows(run *backuppb.Run) error {
+	for isFirstPage := true; restorer.err == nil; isFirstPage = false {
+		var records []byte
+		err := restorer.runBlocking(func() (err error) {
+			records, err = restorer.reader.ReadRecords(restorer.Tuning.PageBytes)
+			return err
+		})
+		if err != nil {
+			return err
+		} else if len(records) == 0 {
+			return restorer.finishTable(run)
+		}
+		restorer.usesTables = restorer.usesTables && (!isFirstPage || len(records) >= restorer.Tuning.PageBytes)
+		if records, err = restorer.addToTables(records, run); err != nil {
+			return err
+		} else if len(records) == 0 {
+			continue
+		}
+		var commands []*shardpb.Restore
+		_ = restorer.runBlocking(func() error {
+			commands = restorer.makeCommands(records, run)
+			return nil
+		})
+		for _, command := range commands {
+			restorer.sendCommand(command)
+		}
+	}
+	return nil
+}
+
+func (restorer *rowRestorer) copyHeldTombstones() {
+	reader := restorer.reader
 	getBytes := func(next tombstone.Tombstone) int { return len(next.Span.Start) + len(next.Span.End) + 64 }
-	for batch := range divideBatches(reader.ListHeldTombstones(), getBytes, task.Tuning.PageBytes) {
+	for batch := range divideBatches(reader.ListHeldTombstones(), getBytes, restorer.Tuning.PageBytes) {
 		for index, next := range batch {
 			batch[index].ID = cmp.Or(next.ID, restorer.heldPurges.findID(next))
 		}
@@ -163,9 +206,6 @@ func (task *task) restoreRows(opened *repository.Repository, request *backuppb.W
 		command.Tombstones = tombstone.AppendEncoded(nil, batch)
 		restorer.sendCommand(command)
 	}
-	restorer.waitForCommands(0)
-	task.stats.RestoredBytes += run.RowBytes
-	return run, cmp.Or(err, restorer.err)
 }
 
 func (restorer *rowRestorer) newCommand(span keyspan.Span) *shardpb.Restore {

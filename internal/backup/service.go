@@ -88,6 +88,8 @@ type Options struct {
 // Stats counts the keys and values that a node has written to backups, and read from them.
 type Stats struct {
 	BackedUpBytes, RestoredBytes uint64
+	// RestoredTableCount counts the tables that the node has built for a restore, and that their shards have adopted.
+	RestoredTableCount uint64
 	// UploadCount is the number of uploads in progress.
 	UploadCount int
 	// HasWriteFault is set while the node cannot write to the repository, although a peer can.

@@ -24,6 +24,9 @@ type Checkpoint struct {
 	added       []tombstone.Tombstone
 	tombstones  *tombstone.Index
 	isPublished bool
+	// adopted is nil except in AdoptStagedTable.
+	adopted      *liveTable
+	mayExtendRun bool
 }
 
 // BeginCheckpoint freezes the tree's state, without I/O, and retains metadata. No other checkpoint
@@ -158,7 +161,7 @@ func (checkpoint *Checkpoint) commitTables(flushed []liveTable) error {
 func (checkpoint *Checkpoint) stageAdvance(base *version, spec TreeSpec, flushed []liveTable) stagedVersion {
 	change := checkpoint.makeChange(manifestpb.ChangeKind_CHANGE_KIND_ADVANCE, base, spec)
 	change.Checkpoint.TombstoneBatches = encodeTombstones(checkpoint.added)
-	return base.engine.stageVersion(base.record, change, slices.Concat(base.tables, flushed), checkpoint.tombstones)
+	return base.engine.stageVersion(base.record, change, checkpoint.addAdoptedTable(slices.Concat(base.tables, flushed)), checkpoint.tombstones)
 }
 
 // filterTombstones removes the dropped tombstones from the index of a version that is not

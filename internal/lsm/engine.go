@@ -85,6 +85,7 @@ type Engine struct {
 	tables           *table.Store
 	files            fileSet
 	kept             keptFiles
+	staged           stagedSet
 	visibilityBudget *membudget.Budget
 	// tableSalt makes the IDs of new tables differ from those of every earlier Open.
 	tableSalt uint64
@@ -190,6 +191,9 @@ func Open(options Options) (*Engine, []Recovered, error) {
 			identity.ShardID(record.ShardId), identity.ReplicaID(record.ReplicaId), getRecordSpan(record), record.Metadata, tree, err,
 		})
 	}
+	if err := engine.recoverStagedTables(); err != nil {
+		return nil, nil, errors.Join(err, engine.Close())
+	}
 	engine.pinKeptFiles()
 	if err := engine.startCloning(); err != nil {
 		return nil, nil, errors.Join(err, engine.Close())
@@ -228,6 +232,7 @@ func (engine *Engine) listFiles() error {
 			engine.files.indexWatermark(engine.files.addRecoveredFile(number, 0))
 		}
 	}
+	engine.staged.parseMarkers(names)
 	engine.kept.isPresent.Store(slices.Contains(names, damagedManifestName))
 	if (engine.options.MustExist || len(engine.files.files) > 0 && !engine.HasKeptFiles()) && !slices.Contains(names, manifest.FileName) {
 		return fmt.Errorf("%w: directory %s has no %s", ErrCorruption, engine.options.Directory, manifest.FileName)

@@ -38,7 +38,7 @@ func KeepFiles(options Options) error {
 		}
 		err = options.FS.Rename(path, filepath.Join(options.Directory, keptName))
 	case !hasKeptFiles:
-		err = createKeptFilesMarker(options)
+		err = createMarker(options, damagedManifestName)
 	}
 	if err != nil {
 		return err
@@ -46,8 +46,9 @@ func KeepFiles(options Options) error {
 	return options.FS.SyncDirectory(options.Directory)
 }
 
-func createKeptFilesMarker(options Options) error {
-	file, err := options.FS.Create(filepath.Join(options.Directory, damagedManifestName))
+// createMarker creates an empty file. The caller syncs the directory.
+func createMarker(options Options, name string) error {
+	file, err := options.FS.Create(filepath.Join(options.Directory, name))
 	if err != nil {
 		return err
 	}
@@ -59,7 +60,7 @@ func (engine *Engine) KeepObsoleteFiles() error {
 	if engine.HasKeptFiles() || len(engine.files.listObsoleteFiles(engine.manifest)) == 0 {
 		return nil
 	}
-	if err := createKeptFilesMarker(engine.options); err != nil {
+	if err := createMarker(engine.options, damagedManifestName); err != nil {
 		return err
 	}
 	engine.kept.isPresent.Store(true)

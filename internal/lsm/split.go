@@ -84,7 +84,7 @@ func (tree *Tree) replaceSpans(specs []TreeSpec, gcThreshold, highestTimestamp h
 }
 
 func (checkpoint *Checkpoint) stageChild(parent *version, spec TreeSpec, flushed []liveTable) stagedVersion {
-	tables := slices.DeleteFunc(slices.Concat(parent.tables, flushed), func(live liveTable) bool {
+	tables := slices.DeleteFunc(checkpoint.addAdoptedTable(slices.Concat(parent.tables, flushed)), func(live liveTable) bool {
 		return !live.span.Overlaps(spec.Span)
 	})
 	index := checkpoint.tombstones.Clip(spec.Span)

@@ -41,6 +41,9 @@ func (applier *applier) finishApply(job *applyJob) {
 	if replica.state = replica.machine.GetState(); job.hasRejoin || replica.state.Descriptor != previous {
 		replica.appliedRejoinTimestamp = replica.state.Rejoins.GetTimestamp(replica.id)
 	}
+	if job.outcome.IsCheckpointed {
+		replica.checkpoint.published = replica.state
+	}
 	host.stats.AppliedEntries += uint64(len(job.entries))
 	if indexes := replica.descriptorChangeIndexes; len(indexes) > 0 && indexes[0] <= replica.state.AppliedIndex {
 		replica.descriptorChangeIndexes = indexes[1:]

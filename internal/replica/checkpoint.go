@@ -135,6 +135,16 @@ func (checkpointer *checkpointer) finishCheckpoint(checkpoint *shard.Checkpoint,
 	}
 }
 
+// mustAwaitCheckpoint reports whether an entry that writes a checkpoint must wait for the one in flight. It abandons a failed one.
+func (checkpointer *checkpointer) mustAwaitCheckpoint() bool {
+	if checkpointer.failed != nil {
+		checkpointer.abandonCheckpoint()
+	} else if checkpointer.isRunning {
+		checkpointer.replica.machine.GetTree().ExpediteCheckpoint()
+	}
+	return checkpointer.isRunning
+}
+
 // abandonCheckpoint replaces the failed checkpoint by a request for a new one.
 func (checkpointer *checkpointer) abandonCheckpoint() {
 	checkpointer.failed, checkpointer.isRunning, checkpointer.isRequested = nil, false, true

@@ -56,6 +56,8 @@ func (machine *Machine) applyRestore(command *shardpb.Restore, timestamp hlc.Tim
 	result.Error = state.CheckRestore(command)
 	switch {
 	case result.Error != nil:
+	case command.Step == shardpb.Restore_STEP_ADD && command.Table != nil:
+		return machine.adoptRestoredTable(command, result)
 	case command.Step == shardpb.Restore_STEP_ADD:
 		return machine.addRestoredData(command, timestamp)
 	case command.Step == shardpb.Restore_STEP_OPEN:

@@ -40,6 +40,9 @@ func TestBackupSeeds(t *testing.T) {
 				files = source.runBackups(files, seed%2 == 0)
 				target := startFaultyCluster(t, 2*seed+1, files, source.getTime()*drawElement[time.Duration](source.random, 1, 10), seed%3 == 0)
 				target.runRestore(files, source)
+				for _, running := range target.listRunning() {
+					target.counts.addNode(running.node)
+				}
 				mutex.Lock()
 				defer mutex.Unlock()
 				total.Add(target.counts)
@@ -49,7 +52,7 @@ func TestBackupSeeds(t *testing.T) {
 	})
 	for _, name := range []string{
 		"checked: values left out of a restore", "checked: restored held rows", "checked: purges in the ledger", "checked: times in change files",
-		"checked: restored rows against calls", "undo: succeeded",
+		"checked: restored rows against calls", "undo: succeeded", "restore: adopted tables",
 	} {
 		t.Logf("%s: %d", name, total[name])
 		require.True(t, total[name] > 0 || *backupSeedCount < defaultBackupSeedCount || t.Failed(), "no seed reached %q", name)

@@ -42,6 +42,9 @@ func (counts Counts) addNode(process *node.Node) {
 		return
 	}
 	counts.addAdmission(process.Admission.GetStats())
+	if tableCount := process.Backups.GetStats().RestoredTableCount; tableCount > 0 { // Only the seeds of backups restore.
+		counts["restore: adopted tables"] += tableCount
+	}
 	store, coordinator := process.Store.GetStats(), process.Coordinator.GetStats()
 	counts.Add(Counts{
 		"replica: elections won":                    store.Replicas.ElectionsWon,

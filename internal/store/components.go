@@ -9,6 +9,7 @@ import (
 	"github.com/wilvane/tidemark/internal/store/scheduler"
 	"github.com/wilvane/tidemark/internal/store/skippedsplit"
 	"github.com/wilvane/tidemark/internal/store/snapshot"
+	"github.com/wilvane/tidemark/internal/store/staging"
 	"github.com/wilvane/tidemark/internal/store/timestamplimit"
 	"github.com/wilvane/tidemark/internal/store/verification"
 	"github.com/wilvane/tidemark/internal/store/volume"
@@ -85,5 +86,10 @@ func (store *Store) attachStorage() {
 		Engine: store.engine, Installer: snapshotInstaller{store}, OnFailure: store.fail,
 		OnTransferStarted: func() { store.Watermarks.RecordSample() },
 	})
-	store.Watermarks = scheduler.NewWatermarkSampler(store.Scheduler, store.Snapshots.AddWatermarks, store.sender.AddWatermarks)
+	store.Staging = staging.New(staging.Options{
+		NodeID: options.NodeID, Loop: options.Loop, Executor: options.Executor, Endpoint: options.Endpoint, Liveness: options.Liveness,
+		Engine: store.engine, Random: options.Random, Logger: options.Logger, OnFailure: store.fail,
+		FindReplica: store.FindReplica, HasShard: store.HasShardFiles, IsDiskFull: store.Disk.IsFull,
+	})
+	store.Watermarks = scheduler.NewWatermarkSampler(store.Scheduler, store.Snapshots.AddWatermarks, store.sender.AddWatermarks, store.Staging.AddWatermarks)
 }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -9,7 +11,6 @@ import (
 	"github.com/wilvane/tidemark/internal/store/repair"
 	"github.com/wilvane/tidemark/internal/store/requestsample"
 	"github.com/wilvane/tidemark/internal/store/scheduler"
-	"time"
 )
 
 // shardState is what the node does with a localShard.

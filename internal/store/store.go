@@ -31,6 +31,7 @@ import (
 	"github.com/wilvane/tidemark/internal/store/scheduler"
 	"github.com/wilvane/tidemark/internal/store/skippedsplit"
 	"github.com/wilvane/tidemark/internal/store/snapshot"
+	"github.com/wilvane/tidemark/internal/store/staging"
 	"github.com/wilvane/tidemark/internal/store/timestamplimit"
 	"github.com/wilvane/tidemark/internal/store/verification"
 	"github.com/wilvane/tidemark/internal/store/volume"
@@ -104,6 +105,7 @@ type Store struct {
 	Scrubber   *scheduler.Scrubber
 	Disk       *scheduler.DiskMonitor
 	Snapshots  *snapshot.Receiver
+	Staging    *staging.Service
 
 	options   Options
 	volumes   *volume.FS
@@ -150,11 +152,13 @@ func Open(options Options) (*Store, error) {
 	options.Transport.RegisterPrefetcher(transport.ChannelReplica, store.prefetchMessages)
 	store.Snapshots.RegisterHandler(options.Endpoint)
 	store.sender.RegisterHandler(options.Endpoint)
+	store.Staging.RegisterHandler()
 	store.Verifier.RegisterHandlers()
 	store.Timestamps.RegisterHandler()
 	options.Liveness.Subscribe(store.handlePeerEvent)
 	options.Loop.Post(func() {
 		store.startRecoveredReplicas()
+		store.Staging.StartSweep()
 		store.Disk.RecordDiskUsage(space) // Until maintenance has measured a full disk, the replicas would catch up as if it had space.
 	})
 	return store, nil

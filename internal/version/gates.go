@@ -97,6 +97,7 @@ var GatedFields = map[string]Gate{
 	"tidemark.directory.v1.ClusterRecord.bound_erasure_targets": RemovedBounds,
 
 	"tidemark.shard.v1.Boundary.is_legacy": LargeShards,
+	"tidemark.shard.v1.Restore.table":      RestoredTables,
 
 	"tidemark.directory.v1.CacheFile.horizon": RouteTree,
 

@@ -10,6 +10,8 @@ const (
 	BoundedTables Gate = 7
 	// LargeShards raises the default size at which a shard splits. A node of 0.13.0 would split the merged shards again.
 	LargeShards Gate = 7
+	// RestoredTables lets a restore send finished tables to the replicas, instead of logging their rows.
+	RestoredTables Gate = 7
 	// ZstdBlocks compresses the text in long-lived tables with Zstandard.
 	ZstdBlocks Gate = 7
 	// RouteTree makes nodes relay the directory's records to each other.

@@ -7,7 +7,7 @@
 package storepb
 
 import (
-	_ "github.com/wilvane/tidemark/api/tidemarkpb"
+	tidemarkpb "github.com/wilvane/tidemark/api/tidemarkpb"
 	shardpb "github.com/wilvane/tidemark/internal/shard/shardpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -273,6 +273,155 @@ func (x *SnapshotReply) GetMaxTableBytes() int64 {
 	return 0
 }
 
+// StagedPiece is one part of a table of a restore. The sender waits for each piece's reply.
+type StagedPiece struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// A piece of a table.FileEncoder.
+	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// Only the first piece has the other fields.
+	ShardId       uint64           `protobuf:"varint,4,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Generation    uint64           `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	RestoreId     uint64           `protobuf:"fixed64,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	Span          *tidemarkpb.Span `protobuf:"bytes,7,opt,name=span,proto3" json:"span,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagedPiece) Reset() {
+	*x = StagedPiece{}
+	mi := &file_internal_store_storepb_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedPiece) ProtoMessage() {}
+
+func (x *StagedPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_storepb_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedPiece.ProtoReflect.Descriptor instead.
+func (*StagedPiece) Descriptor() ([]byte, []int) {
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StagedPiece) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StagedPiece) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *StagedPiece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *StagedPiece) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *StagedPiece) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *StagedPiece) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *StagedPiece) GetSpan() *tidemarkpb.Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+type StagedPieceReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the transfer has failed.
+	Refusal string `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The table is complete, and survives a crash.
+	IsStaged      bool `protobuf:"varint,2,opt,name=is_staged,json=isStaged,proto3" json:"is_staged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagedPieceReply) Reset() {
+	*x = StagedPieceReply{}
+	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedPieceReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedPieceReply) ProtoMessage() {}
+
+func (x *StagedPieceReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedPieceReply.ProtoReflect.Descriptor instead.
+func (*StagedPieceReply) Descriptor() ([]byte, []int) {
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StagedPieceReply) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *StagedPieceReply) GetIsStaged() bool {
+	if x != nil {
+		return x.IsStaged
+	}
+	return false
+}
+
 // SnapshotDelegation asks a follower to send its own snapshot to a learner. The leader repeats it until that has ended.
 type SnapshotDelegation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -288,7 +437,7 @@ type SnapshotDelegation struct {
 
 func (x *SnapshotDelegation) Reset() {
 	*x = SnapshotDelegation{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[2]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +449,7 @@ func (x *SnapshotDelegation) String() string {
 func (*SnapshotDelegation) ProtoMessage() {}
 
 func (x *SnapshotDelegation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[2]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +462,7 @@ func (x *SnapshotDelegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelegation.ProtoReflect.Descriptor instead.
 func (*SnapshotDelegation) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SnapshotDelegation) GetShardId() uint64 {
@@ -358,7 +507,7 @@ type DelegationReply struct {
 
 func (x *DelegationReply) Reset() {
 	*x = DelegationReply{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +519,7 @@ func (x *DelegationReply) String() string {
 func (*DelegationReply) ProtoMessage() {}
 
 func (x *DelegationReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +532,7 @@ func (x *DelegationReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegationReply.ProtoReflect.Descriptor instead.
 func (*DelegationReply) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DelegationReply) GetRefusal() string {
@@ -425,7 +574,7 @@ type DataLoss struct {
 
 func (x *DataLoss) Reset() {
 	*x = DataLoss{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +586,7 @@ func (x *DataLoss) String() string {
 func (*DataLoss) ProtoMessage() {}
 
 func (x *DataLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +599,7 @@ func (x *DataLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataLoss.ProtoReflect.Descriptor instead.
 func (*DataLoss) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DataLoss) GetCompleteShardIds() []uint64 {
@@ -492,7 +641,7 @@ type KeySpan struct {
 
 func (x *KeySpan) Reset() {
 	*x = KeySpan{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +653,7 @@ func (x *KeySpan) String() string {
 func (*KeySpan) ProtoMessage() {}
 
 func (x *KeySpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +666,7 @@ func (x *KeySpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySpan.ProtoReflect.Descriptor instead.
 func (*KeySpan) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeySpan) GetStart() []byte {
@@ -546,7 +695,7 @@ type HighestTimestamp struct {
 
 func (x *HighestTimestamp) Reset() {
 	*x = HighestTimestamp{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +707,7 @@ func (x *HighestTimestamp) String() string {
 func (*HighestTimestamp) ProtoMessage() {}
 
 func (x *HighestTimestamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +720,7 @@ func (x *HighestTimestamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighestTimestamp.ProtoReflect.Descriptor instead.
 func (*HighestTimestamp) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HighestTimestamp) GetTimestamp() uint64 {
@@ -622,7 +771,7 @@ type VoterReport struct {
 
 func (x *VoterReport) Reset() {
 	*x = VoterReport{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +783,7 @@ func (x *VoterReport) String() string {
 func (*VoterReport) ProtoMessage() {}
 
 func (x *VoterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +796,7 @@ func (x *VoterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterReport.ProtoReflect.Descriptor instead.
 func (*VoterReport) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VoterReport) GetShardId() uint64 {
@@ -787,7 +936,7 @@ type SkippedSplits struct {
 
 func (x *SkippedSplits) Reset() {
 	*x = SkippedSplits{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +948,7 @@ func (x *SkippedSplits) String() string {
 func (*SkippedSplits) ProtoMessage() {}
 
 func (x *SkippedSplits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +961,7 @@ func (x *SkippedSplits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedSplits.ProtoReflect.Descriptor instead.
 func (*SkippedSplits) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SkippedSplits) GetSplits() []*SkippedSplit {
@@ -837,7 +986,7 @@ type SkippedSplit struct {
 
 func (x *SkippedSplit) Reset() {
 	*x = SkippedSplit{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +998,7 @@ func (x *SkippedSplit) String() string {
 func (*SkippedSplit) ProtoMessage() {}
 
 func (x *SkippedSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +1011,7 @@ func (x *SkippedSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedSplit.ProtoReflect.Descriptor instead.
 func (*SkippedSplit) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SkippedSplit) GetReplicaId() uint64 {
@@ -930,7 +1079,21 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"isComplete\x12%\n" +
 	"\x0erequired_index\x18\x03 \x01(\x04R\rrequiredIndex\x12%\n" +
 	"\x0ecommitted_term\x18\x04 \x01(\x04R\rcommittedTerm\x12&\n" +
-	"\x0fmax_table_bytes\x18\x05 \x01(\x03R\rmaxTableBytes\"\x8b\x01\n" +
+	"\x0fmax_table_bytes\x18\x05 \x01(\x03R\rmaxTableBytes\"\xce\x01\n" +
+	"\vStagedPiece\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x19\n" +
+	"\bshard_id\x18\x04 \x01(\x04R\ashardId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x06 \x01(\x06R\trestoreId\x12%\n" +
+	"\x04span\x18\a \x01(\v2\x11.tidemark.v1.SpanR\x04span\"I\n" +
+	"\x10StagedPieceReply\x12\x18\n" +
+	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1b\n" +
+	"\tis_staged\x18\x02 \x01(\bR\bisStaged\"\x8b\x01\n" +
 	"\x12SnapshotDelegation\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -999,33 +1162,37 @@ func file_internal_store_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_store_storepb_store_proto_rawDescData
 }
 
-var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_store_storepb_store_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),          // 0: tidemark.store.v1.SnapshotChunk
 	(*SnapshotReply)(nil),          // 1: tidemark.store.v1.SnapshotReply
-	(*SnapshotDelegation)(nil),     // 2: tidemark.store.v1.SnapshotDelegation
-	(*DelegationReply)(nil),        // 3: tidemark.store.v1.DelegationReply
-	(*DataLoss)(nil),               // 4: tidemark.store.v1.DataLoss
-	(*KeySpan)(nil),                // 5: tidemark.store.v1.KeySpan
-	(*HighestTimestamp)(nil),       // 6: tidemark.store.v1.HighestTimestamp
-	(*VoterReport)(nil),            // 7: tidemark.store.v1.VoterReport
-	(*SkippedSplits)(nil),          // 8: tidemark.store.v1.SkippedSplits
-	(*SkippedSplit)(nil),           // 9: tidemark.store.v1.SkippedSplit
-	(*shardpb.RejoinRecord)(nil),   // 10: tidemark.shard.v1.RejoinRecord
-	(*shardpb.SettingVersion)(nil), // 11: tidemark.shard.v1.SettingVersion
+	(*StagedPiece)(nil),            // 2: tidemark.store.v1.StagedPiece
+	(*StagedPieceReply)(nil),       // 3: tidemark.store.v1.StagedPieceReply
+	(*SnapshotDelegation)(nil),     // 4: tidemark.store.v1.SnapshotDelegation
+	(*DelegationReply)(nil),        // 5: tidemark.store.v1.DelegationReply
+	(*DataLoss)(nil),               // 6: tidemark.store.v1.DataLoss
+	(*KeySpan)(nil),                // 7: tidemark.store.v1.KeySpan
+	(*HighestTimestamp)(nil),       // 8: tidemark.store.v1.HighestTimestamp
+	(*VoterReport)(nil),            // 9: tidemark.store.v1.VoterReport
+	(*SkippedSplits)(nil),          // 10: tidemark.store.v1.SkippedSplits
+	(*SkippedSplit)(nil),           // 11: tidemark.store.v1.SkippedSplit
+	(*tidemarkpb.Span)(nil),        // 12: tidemark.v1.Span
+	(*shardpb.RejoinRecord)(nil),   // 13: tidemark.shard.v1.RejoinRecord
+	(*shardpb.SettingVersion)(nil), // 14: tidemark.shard.v1.SettingVersion
 }
 var file_internal_store_storepb_store_proto_depIdxs = []int32{
-	5,  // 0: tidemark.store.v1.DataLoss.complete_spans:type_name -> tidemark.store.v1.KeySpan
-	7,  // 1: tidemark.store.v1.HighestTimestamp.reports:type_name -> tidemark.store.v1.VoterReport
-	10, // 2: tidemark.store.v1.VoterReport.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	11, // 3: tidemark.store.v1.VoterReport.roles_version:type_name -> tidemark.shard.v1.SettingVersion
-	9,  // 4: tidemark.store.v1.SkippedSplits.splits:type_name -> tidemark.store.v1.SkippedSplit
-	5,  // 5: tidemark.store.v1.SkippedSplit.span:type_name -> tidemark.store.v1.KeySpan
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 0: tidemark.store.v1.StagedPiece.span:type_name -> tidemark.v1.Span
+	7,  // 1: tidemark.store.v1.DataLoss.complete_spans:type_name -> tidemark.store.v1.KeySpan
+	9,  // 2: tidemark.store.v1.HighestTimestamp.reports:type_name -> tidemark.store.v1.VoterReport
+	13, // 3: tidemark.store.v1.VoterReport.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	14, // 4: tidemark.store.v1.VoterReport.roles_version:type_name -> tidemark.shard.v1.SettingVersion
+	11, // 5: tidemark.store.v1.SkippedSplits.splits:type_name -> tidemark.store.v1.SkippedSplit
+	7,  // 6: tidemark.store.v1.SkippedSplit.span:type_name -> tidemark.store.v1.KeySpan
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_storepb_store_proto_init() }
@@ -1039,7 +1206,7 @@ func file_internal_store_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_storepb_store_proto_rawDesc), len(file_internal_store_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
