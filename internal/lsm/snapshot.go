@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -50,6 +51,8 @@ type SnapshotReader struct {
 	encoder  table.StreamEncoder
 	sequence uint64
 	isClosed bool
+	// spare is memory for the next chunk.
+	spare []byte
 }
 
 // OpenSnapshot pins the last published checkpoint, without I/O. It returns nil after Close.
@@ -83,6 +86,9 @@ func (reader *SnapshotReader) GetSpan() keyspan.Span {
 	return reader.base.span.Intersect(reader.checkpoint.spanLimit)
 }
 
+// ReuseChunk lets the next ReadChunk overwrite chunk.
+func (reader *SnapshotReader) ReuseChunk(chunk []byte) { reader.spare = chunk }
+
 // ReadChunk returns the next compressed chunk in a new slice. It exceeds maxBytes by at most one entry or tombstone.
 func (reader *SnapshotReader) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error) {
 	base, checkpoint := reader.base, &reader.checkpoint
@@ -105,7 +111,8 @@ func (reader *SnapshotReader) ReadChunk(maxBytes int) (chunk []byte, isLast bool
 	for _, live := range base.tables {
 		rawBytes += live.file.RawBytes
 	}
-	chunk = append(make([]byte, 4, chunkHeaderBytes+min(uint64(maxBytes), 2*rawBytes)), snapshotVersion, 0)
+	chunk, reader.spare = slices.Grow(reader.spare[:0], chunkHeaderBytes+int(min(uint64(maxBytes), 2*rawBytes))), nil
+	chunk = append(chunk, 0, 0, 0, 0, snapshotVersion, 0)
 	chunk = binary.LittleEndian.AppendUint64(chunk, reader.sequence)
 	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(checkpoint.gcThreshold))
 	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(checkpoint.deleteThreshold))

@@ -159,12 +159,12 @@ func (writer *StagingWriter) FinishRows() (err error) {
 	return err
 }
 
-// ReadPiece returns the next piece of the table after FinishRows.
-func (writer *StagingWriter) ReadPiece(maxBytes int) (piece []byte, isLast bool, _ error) {
-	return writer.encoder.AppendPiece(nil, maxBytes)
+// AppendPiece appends the next piece of the table after FinishRows.
+func (writer *StagingWriter) AppendPiece(output []byte, maxBytes int) (_ []byte, isLast bool, _ error) {
+	return writer.encoder.AppendPiece(output, maxBytes)
 }
 
-// AddPiece stores a result of ReadPiece. The last one stages the table.
+// AddPiece stores a result of AppendPiece. The last one stages the table.
 func (writer *StagingWriter) AddPiece(piece []byte) (isStaged bool, err error) {
 	builder := &writer.builder
 	builder.bypassesPageCache = true

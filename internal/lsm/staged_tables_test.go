@@ -24,7 +24,7 @@ func (shard *fixture) stageKeys(id uint64, keys ...string) error {
 	}
 	require.NoError(shard.t, sender.FinishRows())
 	for {
-		piece, isLast, err := sender.ReadPiece(100)
+		piece, isLast, err := sender.AppendPiece(nil, 100)
 		require.NoError(shard.t, err)
 		if isStaged, err := receiver.AddPiece(piece); err != nil || isLast {
 			require.Equal(shard.t, err == nil, isStaged)

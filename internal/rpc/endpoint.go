@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
@@ -168,6 +170,13 @@ func appendHeader(buffer []byte, kind byte, method MethodID, callID uint64) []by
 }
 
 func (endpoint *Endpoint) sendMessage(to identity.NodeID, channel transport.Channel, kind byte, method MethodID, callID uint64, body Message) bool {
+	var bulkHeader, bulkData []byte
+	if bulk, isBulk := body.(BulkMessage); isBulk { // The field follows the others, as a part of its own.
+		number, field := bulk.GetBulkField()
+		bulkData, *field = *field, nil
+		bulkHeader = protowire.AppendVarint(protowire.AppendTag(nil, number, protowire.BytesType), uint64(len(bulkData)))
+		defer func() { *field = bulkData }()
+	}
 	bodyBytes := body.SizeVT()
 	buffer := slices.Grow(appendHeader(endpoint.buffer[:0], kind, method, callID), bodyBytes)[:headerBytes+bodyBytes]
 	if _, err := body.MarshalToSizedBufferVT(buffer[headerBytes:]); err != nil {
@@ -175,6 +184,9 @@ func (endpoint *Endpoint) sendMessage(to identity.NodeID, channel transport.Chan
 	}
 	if cap(buffer) <= transport.MaxCopiedBytes { // The transport may retain a larger one.
 		endpoint.buffer = buffer
+	}
+	if len(bulkData) > 0 {
+		return endpoint.options.Transport.Send(to, channel, buffer, bulkHeader, bulkData)
 	}
 	return endpoint.options.Transport.Send(to, channel, buffer)
 }
@@ -210,7 +222,11 @@ func (endpoint *Endpoint) serveRequest(from identity.NodeID, method MethodID, ca
 		return fmt.Errorf("method %d has no handler", method)
 	}
 	request := target.newRequest()
-	if err := request.UnmarshalVT(body); err != nil {
+	unmarshal := request.UnmarshalVT
+	if bulk, isBulk := request.(BulkMessage); isBulk {
+		unmarshal = bulk.UnmarshalVTUnsafe
+	}
+	if err := unmarshal(body); err != nil {
 		return fmt.Errorf("decode request of method %d: %w", method, err)
 	}
 	endpoint.stats.ServedCount++

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/transport"
 )
@@ -31,6 +33,12 @@ type Message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
 	UnmarshalVT(encoded []byte) error
+}
+
+// BulkMessage is a request with one large field, which neither endpoint copies. The caller may reuse its bytes after a response.
+type BulkMessage interface {
+	GetBulkField() (number protowire.Number, data *[]byte)
+	UnmarshalVTUnsafe(encoded []byte) error
 }
 
 // MessagePointer constrains a Message to be a pointer to T.

@@ -27,7 +27,7 @@ var (
 	checksumTable = crc32.MakeTable(crc32.Castagnoli)
 	// maxFrameBytes is each channel's share of one socket write.
 	maxFrameBytes = [ChannelCount]int{
-		ChannelLiveness: 4 << 10, ChannelReplica: 256 << 10, ChannelRPC: 128 << 10, ChannelSnapshot: 32 << 10,
+		ChannelLiveness: 4 << 10, ChannelReplica: 256 << 10, ChannelRPC: 128 << 10, ChannelSnapshot: 128 << 10,
 	}
 	// maxQueueBytes is the queue length at which a channel refuses further messages.
 	maxQueueBytes = [ChannelCount]int{

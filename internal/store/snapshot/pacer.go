@@ -14,6 +14,8 @@ const (
 	// The rate changes by one step in each liveness.HeartbeatInterval. It rises by 1/increaseDivisor, or at least by minRateIncrease.
 	// One raised latency, which may be noise, takes a quarter of it, and each that follows a half.
 	increaseDivisor, minRateIncrease = 16, 8 << 20
+	// Until the first raised latency, it rises by 1/initialIncreaseDivisor.
+	initialIncreaseDivisor = 4
 	// A latency is raised once it exceeds its reference by a half, plus latencyMargin.
 	latencyMargin = time.Millisecond
 	// After referenceLifetime without a chunk, the latencies are again those without snapshots.
@@ -35,8 +37,8 @@ type pacer struct {
 	nextSendTime, nextStepTime time.Duration
 	// references holds the recent latency of each node at its first chunk.
 	references map[identity.NodeID]time.Duration
-	// isCongested is set if the last step has found a raised latency.
-	isCongested bool
+	// isCongested is set if the last step has found a raised latency, and hasBeenCongested if any has.
+	isCongested, hasBeenCongested bool
 	// nodes are those of the chunks since the last step, starting with the own.
 	nodes []identity.NodeID
 }
@@ -44,7 +46,7 @@ type pacer struct {
 // reserveSendTime returns when to send byteCount bytes between nodes.
 func (pacer *pacer) reserveSendTime(now time.Duration, byteCount int, nodes ...identity.NodeID) time.Duration {
 	if pacer.references == nil || now > pacer.nextSendTime+referenceLifetime {
-		pacer.references, pacer.bytesPerSecond, pacer.isCongested = map[identity.NodeID]time.Duration{}, 0, false
+		pacer.references, pacer.bytesPerSecond, pacer.isCongested, pacer.hasBeenCongested = map[identity.NodeID]time.Duration{}, 0, false, false
 	}
 	for _, node := range nodes {
 		if pacer.references[node] == 0 {
@@ -70,13 +72,17 @@ func (pacer *pacer) adjustRate(now time.Duration) {
 		// An empty receiver has no load, so it may become as slow as the sender.
 		return current > max(pacer.references[node], pacer.references[pacer.nodes[0]])*3/2+latencyMargin
 	})
+	pacer.hasBeenCongested = pacer.hasBeenCongested || pacer.isCongested
 	switch {
 	case pacer.isCongested && wasCongested:
 		rate /= 2
 	case pacer.isCongested:
 		rate -= rate / 4
-	case now <= pacer.nextSendTime: // The rate is the limit.
+	case now > pacer.nextSendTime: // The rate is not the limit.
+	case pacer.hasBeenCongested:
 		rate += max(rate/increaseDivisor, minRateIncrease)
+	default:
+		rate += rate / initialIncreaseDivisor
 	}
 	pacer.bytesPerSecond = min(max(rate, BaseBytesPerSecond), pacer.maxBytesPerSecond)
 	pacer.nextStepTime, pacer.nodes = now+liveness.HeartbeatInterval, pacer.nodes[:0]

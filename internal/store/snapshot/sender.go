@@ -112,6 +112,8 @@ type outgoingSnapshot struct {
 	// unsentData is the rest of the reader's last chunk, which ends the snapshot if isReaderDone is set.
 	unsentData              []byte
 	isReaderDone, isDataRaw bool
+	// spareData has the data of answered chunks.
+	spareData [][]byte
 	// chunk is the next one to send, without its data. It is nil after the last.
 	chunk *storepb.SnapshotChunk
 	// unansweredCount includes the chunk that is being read.
@@ -276,6 +278,10 @@ func (sender *Sender) readSnapshotChunk(transfer *outgoingSnapshot) {
 	if transfer.sendsTables && transfer.isPipelined {
 		maxBytes = min(max(int(sender.pacer.bytesPerSecond/int64(time.Second/chunkInterval))/sender.runningCount, maxBytes), maxTableChunkBytes)
 	}
+	if count := len(transfer.spareData); count > 0 {
+		transfer.reader.ReuseChunk(transfer.spareData[count-1])
+		transfer.spareData = transfer.spareData[:count-1]
+	}
 	env.RunTask(sender.Executor, sender.Loop, env.TaskFlush, func() error { return transfer.fillChunk(chunk, maxBytes) }, func(err error) {
 		transfer.isReading = false
 		switch {
@@ -336,6 +342,9 @@ func (sender *Sender) sendSnapshotChunk(transfer *outgoingSnapshot, chunk *store
 				transfer.reader.SendTables(reply.MaxTableBytes)
 			}
 			transfer.isPipelined = chunk.Sequence > 0 && elapsed < maxPipelinedRoundTrip
+			if chunk.IsDataRaw && !chunk.IsDataPartial {
+				transfer.spareData = append(transfer.spareData, chunk.Data)
+			}
 			transfer.unansweredCount--
 			sender.readSnapshotChunk(transfer)
 		}

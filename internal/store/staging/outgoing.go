@@ -83,13 +83,13 @@ func (outgoing *Outgoing) advancePieces(current, next *storepb.StagedPiece, isCu
 		case isNextLast:
 			outgoing.advancePieces(next, nil, true, done)
 		default:
-			outgoing.advancePieces(next, &storepb.StagedPiece{Id: next.Id, Sequence: next.Sequence + 1}, false, done)
+			outgoing.advancePieces(next, &storepb.StagedPiece{Id: next.Id, Sequence: next.Sequence + 1, Data: current.GetData()}, false, done)
 		}
 	}
 	if next != nil {
 		pendingCount++
 		env.RunTask(service.Executor, service.Loop, env.TaskFlush, func() (err error) {
-			next.Data, isNextLast, err = outgoing.ReadPiece(pieceBytes)
+			next.Data, isNextLast, err = outgoing.AppendPiece(next.Data[:0], pieceBytes)
 			return err
 		}, finishStep)
 	}
