@@ -3,7 +3,7 @@
 set -uo pipefail
 read -ra hosts <<<"$HOSTS"
 base_port=${BASE_PORT:-7420} nodes_per_machine=${NODES_PER_MACHINE:-8} shard_count=${SHARD_COUNT:-100000}
-host=${hosts[MACHINE_INDEX]} generator_index=$((MACHINE_INDEX - SERVER_COUNT)) generator_count=$((${#hosts[@]} - SERVER_COUNT))
+host=${hosts[MACHINE_INDEX]} generator_index=$((MACHINE_INDEX - SERVER_COUNT)) generator_count=$((${#hosts[@]} - SERVER_COUNT - 1))
 ports=$(seq "$base_port" $((base_port + nodes_per_machine - 1)))
 listen_host=0.0.0.0
 [[ $host == 127.* ]] && listen_host=$host
@@ -13,11 +13,11 @@ mkdir -p "$DATA_DIRECTORY" "$OUTPUT_DIRECTORY"
 
 # time_command LABEL COMMAND... keeps the command's output in a file, and prints its duration and last line.
 time_command() {
-  local label=$1 start_time=$EPOCHREALTIME exit_code
-  timeout -s INT -k 5 "${STEP_TIMEOUT:-60}" "${@:2}" >"$DATA_DIRECTORY/output" 2>&1
+  local label=$1 start_time=$EPOCHREALTIME output=$DATA_DIRECTORY/output-$$ exit_code
+  timeout -s INT -k 5 "${STEP_TIMEOUT:-60}" "${@:2}" >"$output" 2>&1
   exit_code=$?
-  { date -u "+== %T $label"; head -c 3000 "$DATA_DIRECTORY/output"; echo; tail -c 6000 "$DATA_DIRECTORY/output"; } >>"$OUTPUT_DIRECTORY/commands.log"
-  echo "$(date -u +%T) $label: $(((${EPOCHREALTIME/./} - ${start_time/./}) / 1000)) ms, exit $exit_code: $(tail -1 "$DATA_DIRECTORY/output" | cut -c-200)" |
+  { date -u "+== %T $label"; head -c 3000 "$output"; echo; tail -c 6000 "$output"; } >>"$OUTPUT_DIRECTORY/commands.log"
+  echo "$(date -u +%T) $label: $(((${EPOCHREALTIME/./} - ${start_time/./}) / 1000)) ms, exit $exit_code: $(tail -1 "$output" | cut -c-200)" |
     tee -a "$OUTPUT_DIRECTORY/times.log"
 }
 
@@ -28,7 +28,7 @@ server_start() {
   date -u "+%T.%3N start" >>"$OUTPUT_DIRECTORY/faults.log"
   for port in $ports; do
     "$TIDEMARK" start --insecure --data-dir "$DATA_DIRECTORY/node-$port" --listen "$listen_host:$port" --advertise "$host:$port" \
-      --zone "zone-$((MACHINE_INDEX % 3))" --join "$TIDEMARK_ENDPOINTS" --memory "${NODE_MEMORY:-1GiB}" "$@" >>"$DATA_DIRECTORY/node-$port.log" 2>&1 &
+      --zone "zone-$((MACHINE_INDEX % 3))" --machine "$host" --join "$TIDEMARK_ENDPOINTS" --memory "${NODE_MEMORY:-1GiB}" "$@" >>"$DATA_DIRECTORY/node-$port.log" 2>&1 &
     echo $! >"$DATA_DIRECTORY/node-$port.pid"
   done
 }
@@ -63,7 +63,7 @@ server_profile() {
 # server_trace SECONDS records how many replicas of the machine's first node have no leader.
 server_trace() {
   for ((end_time = EPOCHSECONDS + $1; EPOCHSECONDS < end_time; )); do
-    echo "$(date -u +%T) $(curl -sm 1 "http://$host:$base_port/metrics" | awk '/^tidemark_.*leaderless_replicas/ { print $2 }')"
+    echo "$(date -u +%T) $(curl -sm 3 "http://$host:$base_port/metrics" | awk '/^tidemark_.*leaderless_replicas/ { print $2 }')"
     sleep 1
   done >>"$OUTPUT_DIRECTORY/leaderless.log"
 }
@@ -84,7 +84,7 @@ generator_load() {
 generator_clients() { "$CLIENTSTART" -endpoints "$TIDEMARK_ENDPOINTS" -clients $(($1 / generator_count)) | tail -1 | tee -a "$OUTPUT_DIRECTORY/clients.log"; }
 
 operator_create() {
-  time_command init "$TIDEMARK" init
+  time_command init "$TIDEMARK" init "$@"
   # shellcheck disable=SC2016 # The inner shell expands the variables.
   time_command join bash -c 'until (($("$0" node list | wc -l) > $1)); do sleep 0.5; done' "$TIDEMARK" $((SERVER_COUNT * nodes_per_machine))
   "$TIDEMARK" workload split-keys --shards "$shard_count" >"$DATA_DIRECTORY/keys"
@@ -95,28 +95,32 @@ operator_status() { time_command status "$TIDEMARK" status --check; }
 
 operator_inspect() {
   for _ in 1 2 3; do operator_status; done
-  time_command "role wait" "$TIDEMARK" role wait
   time_command console curl -sfo /dev/null -w '%{size_download} bytes' "http://${hosts[0]}:$base_port/console/state"
   time_command scrape curl -sfo /dev/null -w '%{size_download} bytes' "http://${hosts[0]}:$base_port/metrics"
   time_command "shard list" "$TIDEMARK" shard list
 }
 
+# Without TLS no role is enforced, but every shard still logs the revocation.
+operator_revoke() {
+  { "$TIDEMARK" role grant trial read,write --all && "$TIDEMARK" role assign trial user; } >/dev/null 2>&1
+  time_command revocation "$TIDEMARK" role revoke trial write --all
+}
+
 # shellcheck disable=SC2016 # The inner shell expands the variable.
 operator_wait() { time_command available bash -c 'until "$0" status --check >/dev/null 2>&1; do sleep 0.2; done' "$TIDEMARK"; }
 
-# Each feed ends once it has resolved a time 5 s after its start.
+# Each feed ends once it has resolved a time SECONDS after its start, so the rest of its duration is its lag.
 operator_feed() {
-  time_command "feed of all keys, from a timestamp" "$TIDEMARK" watch --all --from "$EPOCHSECONDS"000000000 --until $((EPOCHSECONDS + 5))000000000
-  time_command "feed of 1,000 tenants" "$TIDEMARK" watch --hex --prefix "$(get_tenant_prefix 001)" --until $((EPOCHSECONDS + 5))000000000
+  time_command "feed of all keys, from a timestamp" "$TIDEMARK" watch --all --from "$EPOCHSECONDS"000000000 --until "$((${EPOCHREALTIME/./} + $1 * 1000000))000"
+  time_command "feed of all keys" "$TIDEMARK" watch --all --until "$((${EPOCHREALTIME/./} + $1 * 1000000))000"
 }
 
-# operator_offboard DIGITS purges many tenants, because one tenant has only about eight channels.
+# operator_offboard FIRST END SECONDS purges a span of tenants, because one tenant has only about eight channels.
 operator_offboard() {
-  local prefix
-  prefix=$(get_tenant_prefix "$1")
-  "$TIDEMARK" shard list --hex --prefix "$prefix" | wc -l
-  time_command offboarding "$TIDEMARK" delete-range --hex --prefix "$prefix" --seal --allow-large --name "offboard-$1" --yes
-  STEP_TIMEOUT=${2:-180} time_command erasure "$TIDEMARK" purge wait "offboard-$1" --require-empty
+  local span=(--hex --start "$(get_tenant_prefix "$1")" --end "$(get_tenant_prefix "$2")")
+  echo "$("$TIDEMARK" shard list "${span[@]}" | wc -l) shards" | tee -a "$OUTPUT_DIRECTORY/times.log"
+  time_command offboarding "$TIDEMARK" delete-range "${span[@]}" --seal --allow-large --name "offboard-$1" --yes
+  STEP_TIMEOUT=$3 time_command erasure "$TIDEMARK" purge wait "offboard-$1" --require-empty
   time_command receipt "$TIDEMARK" purge status "offboard-$1"
 }
 
@@ -127,6 +131,7 @@ operator_backup() {
   start_s3_server
   local url="s3://backups/fleet?endpoint=http://$host:$s3_port"
   STEP_TIMEOUT=${1:-120} time_command "backup create" "$TIDEMARK" backup create "$url"
+  echo "the object store has used $(ps -o cputimes= -p "$(<"$DATA_DIRECTORY/s3.pid")") s of CPU time" | tee -a "$OUTPUT_DIRECTORY/times.log"
   time_command "backup list" "$TIDEMARK" backup list "$url"
   time_command "backup detach" "$TIDEMARK" backup detach "$url"
   kill -KILL "$(<"$DATA_DIRECTORY/s3.pid")"
@@ -141,9 +146,9 @@ shift
 if declare -F "server_$step" >/dev/null; then
   ((generator_index >= 0)) || "server_$step" "$@"
 elif declare -F "generator_$step" >/dev/null; then
-  ((generator_index < 0)) || "generator_$step" "$@"
+  ((generator_index < 0 || generator_index == generator_count)) || "generator_$step" "$@"
 elif declare -F "operator_$step" >/dev/null; then
-  ((generator_index != generator_count - 1)) || "operator_$step" "$@"
+  ((generator_index != generator_count)) || "operator_$step" "$@"
 else
   echo "unknown step: $step" >&2
   exit 2
