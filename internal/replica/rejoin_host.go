@@ -113,7 +113,7 @@ func (driver *rejoinDriver) tickRejoin(now time.Duration) {
 	if maxTimeout := driver.getMaxProbeTimeout(); driver.probes.isRoundOver(now, maxTimeout) {
 		driver.probes.finishRound(now, maxTimeout)
 		driver.stepRejoin(rejoin.ProbeTimer{})
-		driver.probes.hasNominated = false
+		driver.probes.hasNominated, driver.probes.hasHeardLeader = false, false
 	}
 }
 
@@ -262,6 +262,7 @@ func (driver *rejoinDriver) acceptsRaftMessage(message *Message) bool {
 	if driver.IsCurrent() {
 		return true
 	}
+	driver.probes.hasHeardLeader = driver.probes.hasHeardLeader || message.hasFlag(flagLeader)
 	if message.hasFlag(flagLeader) && message.From.GetSequence() >= driver.replica.state.Descriptor.NextReplicaSequence {
 		driver.unlistedLeader = message.From
 	}

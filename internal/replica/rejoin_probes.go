@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/wilvane/tidemark/internal/replica/rejoin"
+)
 
 const (
 	// probeInterval is the shortest period at which a replica that is not Current asks its peers for their status.
@@ -17,6 +21,8 @@ type probePacer struct {
 	extraTimeout time.Duration
 	// hasNominated is set once the round has sent a nomination, which its timer would repeat.
 	hasNominated bool
+	// hasHeardLeader is set once a leader has sent a message during the round. Its reply is then more likely lost than queued.
+	hasHeardLeader bool
 }
 
 // isRoundOver reports whether the next round is due. maxTimeout is zero if the round has the replies that it needs.
@@ -41,9 +47,9 @@ func (pacer *probePacer) finishRound(now, maxTimeout time.Duration) {
 
 // getMaxProbeTimeout returns the longest wait for the replies that the round lacks, or zero if it needs no further one.
 func (driver *rejoinDriver) getMaxProbeTimeout() (timeout time.Duration) {
-	replica := driver.replica
+	replica, needsLeaderOnly := driver.replica, driver.probes.hasHeardLeader && driver.GetState() != rejoin.Admitted
 	for id := range driver.ListAwaitedVoters(replica.getVoterConfiguration()) {
-		if node := id.GetNode(); replica.host.Liveness.IsHeard(node) {
+		if node := id.GetNode(); replica.host.Liveness.IsHeard(node) && !needsLeaderOnly {
 			return maxProbeTimeout
 		} else if !replica.host.Plan.IsExcluded(node) {
 			timeout = maxSilentProbeTimeout

@@ -13,7 +13,6 @@ import (
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/node"
 )
 
@@ -134,9 +133,7 @@ func TestSuccessorElectsLeadersDespiteAMemberWithASlowLink(t *testing.T) {
 		}, servingTimeout)
 	}
 	require.True(t, electsInTime(1, 2))
-	isAlwaysInTime := true
-	for seed := uint64(0); seed < 8 && isAlwaysInTime; seed++ { // Most seeds are late.
-		isAlwaysInTime = electsInTime(seed, 24)
+	for seed := range uint64(8) {
+		assert.True(t, electsInTime(seed, 24), "seed %d", seed)
 	}
-	assert.True(knownbug.ExpectFailure(t, "slow-member-delays-recovery"), isAlwaysInTime)
 }

@@ -73,7 +73,6 @@ The groups are ordered worst first. Each bug's link gives the cause and a test t
 | A client resends a cross-shard batch of about 800,000 keys to nodes that are short of CPU | Nodes of 256 MiB reach 1.8 times `--memory`, although the batch is refused | Write smaller batches | [open](resent-batch-memory.md) |
 | All voters' disks are full, large purges continue until one is refused, and the nodes then restart about 15 times or more | A node exhausts its ballast and does not start, or reads time out | Free space on that volume | [partly fixed](restarts-exhaust-ballast.md) |
 | Writes with new client IDs exceed the budget of results; after splits and a restart, each part counts all of its parent's | A retry after 30 s gets `REQUEST_EXPIRED`, so its outcome stays unknown | Reuse client IDs, as the clients do, or raise `--memory` | [open](result-evicted-before-retry.md) |
-| A node that takes part in `recover` has a very slow link | Some shards have no leader for 20 s or more | Repair the link, or stop that node before `recover` | [open](slow-member-delays-recovery.md) |
 | The writer runs, and each request of the restoring cluster to the repository takes about 2 s or more | It loads the ledger, but [cannot take it over](slow-take-over-never-fences.md) | Stop the writer first | [partly fixed](slow-reader-never-loads-ledger.md) |
 | The writer runs, and each request of the restoring cluster to the repository takes about 2 s or more | `--take-over --fence-running-writer` does not finish, although [its load of the ledger does](slow-reader-never-loads-ledger.md) | Stop the writer first | [open](slow-take-over-never-fences.md) |
 | A follower is too slow for its shard's load | Its catch-up does not finish, so purges neither free nor erase its rows | Add a node, or lower the load or `--split-size` | [partly fixed](snapshot-needs-disk-space.md) |

@@ -660,7 +660,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [Slow disks keep a purged bound from being merged away](slow-disks-block-erasure.md) | fixed |
 | [The workload's final check took over a minute](slow-final-check.md) | fixed |
 | [Reads through one slow node stalled the writes of healthy shards](slow-gateway-stalls-healthy-shards.md) | fixed |
-| [A member with a slow link delays a successor's first elections](slow-member-delays-recovery.md) | open |
+| [A member with a slow link delayed a successor's first elections](slow-member-delays-recovery.md) | fixed |
 | [A reader with slow requests never finished loading the ledger of a running writer](slow-reader-never-loads-ledger.md) | partly fixed |
 | [A call on receipts or holds that needed over 5 s never succeeded](slow-receipt-call.md) | fixed |
 | [A slow repository that worked refused every undo](slow-repository-refuses-undo.md) | fixed |

@@ -10,7 +10,7 @@ State: fixed
 **Cause:** Each replica without a leader sent four probes and two nominations every 150 ms, answered or not. A node with 520 replicas thus got up to 55,000 messages per second. Once that
 exceeded its capacity, its queue grew without a bound. A recovery election needs its vote, which came after the candidate's timeout, so each vote was for an abandoned election.
 
-**Fix:** A round of probes stays open for the replies that an election needs, with a timeout that doubles up to 10 s, or 0.6 s for a node that sends no heartbeats. It nominates once.
+**Fix:** A round of probes stays open for the replies that an election needs, with a timeout that doubles up to 10 s, or 0.6 s for a node that sends no heartbeats or once a leader is heard. It nominates once.
 The election's timeout and the winner's quorum check add twice the round's extra time. The same 24 nodes then had all leaders after 9 s, with one election per shard.
 
 | Variant, in the test's model with 30, 50, 70 and 100 ms per message | Of 20 cases, without a write in 400 such times |
@@ -25,4 +25,4 @@ The heartbeats' round trip was the first idea for the timeout. They overtake the
 
 **Test:** `TestVoterWithALongQueueCompletesARecoveryElection` in `internal/store`.
 
-**Cost:** After a lost reply, a replica without a leader repeats its probe after up to twice the slowest voter's delay, instead of 150 ms.
+**Cost:** After a lost reply, a replica without a leader repeats its probe after about as long as its replies have been missing, and at most 10 s, instead of 150 ms.
