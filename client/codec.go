@@ -58,6 +58,18 @@ func (batch *receivedBatch) decodeBuffer() error {
 	return batch.UnmarshalVTUnsafe(batch.buffer)
 }
 
+// getDecodedBytes returns the size of the batch after the decompression of its pages.
+func (batch *receivedBatch) getDecodedBytes() int {
+	byteCount := len(batch.buffer)
+	for _, response := range batch.Responses {
+		if compressed := response.Scan.GetCompressedRows(); len(compressed) > 0 {
+			length, _ := s2.DecodedLen(compressed) // decompressRows reports the error.
+			byteCount += min(length, pb.MaxPageBytes)
+		}
+	}
+	return byteCount
+}
+
 // attempt is a copy of what one sending of a call needs.
 type attempt struct {
 	tag      uint64

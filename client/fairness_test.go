@@ -103,11 +103,11 @@ func TestOverloadShedsTheLongestFlowAndThenTheOverdueCalls(t *testing.T) {
 	getHeavy := func(int) string { return "heavy" }
 	addCalls(50, 0, strconv.Itoa)
 	addCalls(1000, 0, getHeavy)
-	addCalls(100, maxUnsentTime, getHeavy)
+	addCalls(100, maxUnsentTime*3/2, getHeavy)
 	excess := connection.takeExcessCalls(maxUnsentTime)
 	require.Len(t, excess, 1000)
 	for _, shed := range excess {
 		require.Equal(t, tuple.MustPack("heavy", "channel"), shed.retry.Span.Start)
 	}
-	require.Len(t, connection.takeExcessCalls(maxUnsentTime+1), 50)
+	require.Len(t, connection.takeExcessCalls(maxUnsentTime*3/2), 50)
 }

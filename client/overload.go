@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/routing"
 )
 
 // A backlog is a queue of over maxUnsentCount calls, or over the credit, for a node that answers, or a refusal with Error.HasBacklog. It is an overload
@@ -20,8 +21,8 @@ const (
 	backlogLifetime = time.Second
 	// In an overload, a call waits behind the node's credit, or else 1/queueDivisor of a window, but at least minUnsentLimit.
 	queueDivisor, minUnsentLimit = 8, 8
-	// No call fails before minUnsentTime, so the longest flow remains longer than those that are served. A call whose turn comes
-	// after maxUnsentTime fails too, because the backlog may consist of thousands of short flows.
+	// No call fails before minUnsentTime, so the longest flow remains longer than those that are served. Every call that has waited
+	// for maxUnsentTime fails too, because the backlog may consist of thousands of short flows.
 	minUnsentTime, maxUnsentTime = 100 * time.Millisecond, 300 * time.Millisecond
 )
 
@@ -95,7 +96,8 @@ func (call *call) isSheddable() bool {
 	if call.hasClaim || call.mayHoldName {
 		return false
 	}
-	return call.retry.GetLastFailure() == nil || call.retry.GetFinalError(true).Code == pb.ErrorCode_ERROR_CODE_OVERLOADED
+	return call.retry.GetLastFailure() == nil ||
+		call.retry.GetFinalError(call.retry.Operation == routing.OperationWrite).Code != pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 }
 
 // getUnsentLimit returns the number of unsent calls above which the connection has a backlog. The caller holds mutex.
@@ -123,20 +125,34 @@ func (connection *connection) takeExcessCalls(now time.Duration) (excess []*call
 	if !connection.hasBacklog(now) || !client.overload.recordBacklog(now, client.pendingCalls.Load(), client.outageCalls.Load()) {
 		return nil
 	}
-	limit := connection.getUnsentLimit(now)
+	pending.demoteRetries()
+	limit, isExpiryDue := connection.getUnsentLimit(now), now-connection.expiryTime >= maxUnsentTime/2
+	if isExpiryDue {
+		connection.expiryTime = now
+	}
+	shedCall := func(shed *call) {
+		if shed.isSheddable() {
+			excess = append(excess, shed)
+		} else {
+			pending.retries.addCall(shed)
+		}
+	}
 	for _, queue := range [...]*fairQueue{&pending.backlog, &pending.largeCalls} {
 		for queue.GetCount() > limit {
 			shed, isRemoved := queue.PopLongestIf(func(oldest *call) bool { return now-oldest.attemptTime > minUnsentTime })
-			if !isRemoved && now-queue.PeekNext().attemptTime <= maxUnsentTime {
+			if !isRemoved {
 				break
-			} else if !isRemoved {
-				shed = queue.PopNext()
 			}
-			if shed.isSheddable() {
-				excess = append(excess, shed)
-			} else {
-				pending.retries.addCall(shed)
-			}
+			shedCall(shed)
+		}
+		if isExpiryDue && queue.GetCount() > limit {
+			queue.RemoveValues(func(queued *call) bool {
+				isExpired := now-queued.attemptTime > maxUnsentTime
+				if isExpired {
+					shedCall(queued)
+				}
+				return isExpired
+			})
 		}
 	}
 	return excess

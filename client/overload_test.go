@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -75,4 +76,43 @@ func TestRateLimitAffectsNoOtherCall(t *testing.T) {
 		window.recordResponse(0, 1, failure)
 	}
 	require.GreaterOrEqual(t, window.getSize(), initialWindowSize)
+}
+
+// Hundreds of flows have equally many calls, and those of one more arrive as retries, as after a change of the leader.
+func TestOverloadBoundsTheWaitOfEveryUnsentCall(t *testing.T) {
+	client := &Client{overload: overloadDetector{stepCount: growthStepCount}}
+	client.overload.backlogEndTime.Store(int64(time.Hour))
+	connection := &connection{client: client}
+	pending := &connection.pending
+	pending.window.credit = 50
+	unknown := &call{client: client}
+	unknown.retry.RecordFailure(&pb.Error{Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN})
+	pending.addCall(unknown)
+	for now := time.Second; now < 5*time.Second; now += 10 * time.Millisecond {
+		for index := range 400 {
+			added := &call{client: client, attemptTime: now}
+			added.retry.Span.Start = fmt.Appendf(nil, "%d/", index*index/int(1+now/time.Millisecond%97))
+			if index%4 == 0 {
+				added.retry.RecordFailure(&pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_LEADER})
+			}
+			pending.addCall(added)
+		}
+		require.NotContains(t, connection.takeExcessCalls(now), unknown)
+		sentCalls, _ := pending.takeUnsent(nil)
+		for _, sent := range sentCalls {
+			require.True(t, sent == unknown || now-sent.attemptTime <= 2*maxUnsentTime, "a call has waited for %v", now-sent.attemptTime)
+			pending.removeSent(pending.sent.firstIndex)
+		}
+	}
+	require.Less(t, pending.getUnsentCount(), 400*60)
+}
+
+func TestWindowHoldsCallsForABoundedSizeOfResponses(t *testing.T) {
+	var window sendWindow
+	for _, test := range []struct{ responseBytes, expectedSize int }{{16 << 10, 512}, {1 << 20, minWindowSize}, {100, initialWindowSize}} {
+		for range 100 {
+			window.recordResponseBytes(20, 20*test.responseBytes)
+		}
+		require.InDelta(t, test.expectedSize, window.getEndTag(), 1)
+	}
 }

@@ -101,6 +101,8 @@ type pendingCalls struct {
 	// First attempts pass through arrivals, which costs no hashing. Those that one message leaves there move to backlog.
 	urgent, retries, arrivals   callQueue
 	backlog, purges, largeCalls fairQueue
+	// checkedRetryIndex is the end of the retries that demoteRetries has seen.
+	checkedRetryIndex uint64
 	// purgeTags holds the tags of the purges that were sent after the last answered one.
 	purgeTags   []uint64
 	window      sendWindow
@@ -136,6 +138,19 @@ func (pending *pendingCalls) sortRetries() {
 	queue := &pending.retries
 	queue.calls = slices.DeleteFunc(queue.calls, func(queued *call) bool { return queued == nil })
 	slices.SortFunc(queue.calls, func(left, right *call) int { return cmp.Compare(left.startTime, right.startTime) })
+	pending.checkedRetryIndex = 0
+}
+
+// demoteRetries moves the retries that have had no effect to the backlog. In an overload, each new leader would otherwise
+// get its shard's whole backlog as retries, which pass the other flows and never fail.
+func (pending *pendingCalls) demoteRetries() {
+	queue := &pending.retries
+	for index := max(pending.checkedRetryIndex, queue.firstIndex); index < queue.getEndIndex(); index++ {
+		if queued := queue.findCall(index); queued != nil && queued.isSheddable() {
+			pending.backlog.addCall(queue.removeCall(index))
+		}
+	}
+	pending.checkedRetryIndex = queue.getEndIndex()
 }
 
 // getUnsentCount omits urgent calls and purges. It may include removed calls, but is zero without an unsent one.

@@ -17,6 +17,9 @@ const (
 	responsesPerIncrease = 16
 	// creditLifetime keeps the calls of a stalled shard from holding a credit that no response renews.
 	creditLifetime = 500 * time.Millisecond
+	// A window holds calls for at most responseWindowBytes of responses, which is more than a socket buffers. The rest would wait
+	// for the socket in the order of their tags. The mean size follows the last responseSampleCount responses.
+	responseWindowBytes, responseSampleCount = 8 << 20, 128
 )
 
 // sendWindow limits how far a connection sends beyond its highest answered tag. Later attempts wait
@@ -33,6 +36,8 @@ type sendWindow struct {
 	// credit limits the unanswered calls, unless it is zero. It was set at creditTime.
 	credit     int
 	creditTime time.Duration
+	// responseBytes is the mean size of a response, or zero if none has arrived within creditLifetime.
+	responseBytes int
 }
 
 func (window *sendWindow) getSize() int {
@@ -40,7 +45,18 @@ func (window *sendWindow) getSize() int {
 }
 
 // getEndTag returns the lowest tag that may not be sent yet.
-func (window *sendWindow) getEndTag() uint64 { return window.startTag + uint64(window.getSize()) }
+func (window *sendWindow) getEndTag() uint64 {
+	size := window.getSize()
+	if size*window.responseBytes > responseWindowBytes {
+		size = min(size, max(responseWindowBytes/window.responseBytes, minWindowSize))
+	}
+	return window.startTag + uint64(size)
+}
+
+// recordResponseBytes follows a batch of responseCount responses with byteCount bytes.
+func (window *sendWindow) recordResponseBytes(responseCount, byteCount int) {
+	window.responseBytes = (window.responseBytes*responseSampleCount + byteCount) / (responseSampleCount + responseCount)
+}
 
 func (window *sendWindow) setSize(size int) {
 	window.reduction = (initialWindowSize - size) * responsesPerIncrease
