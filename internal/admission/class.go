@@ -12,6 +12,7 @@ type Class uint8
 // The classes, in the order in which their waiting requests start.
 const (
 	ClassCutoff Class = iota
+	// ClassPurge also has the changes of seals and retention policies.
 	ClassPurge
 	// ClassSmall has the reads and writes that users wait for, and the turn of each request that the node forwards.
 	ClassSmall
@@ -74,7 +75,7 @@ func IsLongScan(request *pb.Request) bool {
 func classifyRequest(request *pb.Request, byteCount int64) Ticket {
 	ticket := Ticket{class: ClassSmall, cost: int32(max(byteCount/RequestOverheadBytes, 1))}
 	switch write := request.Write; {
-	case write != nil && write.IsPurge():
+	case write != nil && (write.IsPurge() || write.SealChange != nil):
 		ticket.class = ClassPurge
 	case write != nil:
 		if ticket.cost += int32(len(write.Mutations) / rowsPerCost); ticket.cost > maxSmallWriteCost && request.Direct {

@@ -86,6 +86,10 @@ func (controller *Controller) TryStart(ticket *Ticket, request *pb.Request, byte
 		return true
 	}
 	*ticket = classifyRequest(request, byteCount)
+	return controller.tryChargeTicket(ticket, request)
+}
+
+func (controller *Controller) tryChargeTicket(ticket *Ticket, request *pb.Request) bool {
 	window := &controller.windows[ticket.class]
 	if window.allowance <= 0 {
 		if controller.queues[ticket.class].GetCount() > 0 {

@@ -47,7 +47,7 @@ type forwardedRequest struct {
 	ticket  admission.Ticket
 }
 
-// admitRequest serves the request of a job with isForwarded. All other requests of peers start at once.
+// admitRequest serves the request of a job with isForwarded, or a change of a seal or policy. All other requests of peers start at once.
 func (handler *shardHandler) admitRequest(gateway identity.NodeID) {
 	coordinator, request := handler.coordinator, handler.request.Request
 	controller, byteCount := coordinator.options.Admission, admission.GetRequestBytes(request.SizeVT(), len(request.Write.GetMutations()))
@@ -56,12 +56,16 @@ func (handler *shardHandler) admitRequest(gateway identity.NodeID) {
 		handler.serveRequest(ticket)
 		return
 	}
-	sources, waiting := coordinator.forwarding.sources, &forwardedRequest{handler, ticket}
-	if sources[gateway] == nil {
-		sources[gateway] = &admission.Source{ID: uint64(gateway), IsPeer: true}
-	}
+	waiting := &forwardedRequest{handler, ticket}
 	request.Principal = handler.request.Principal
-	controller.Enqueue(waiting, sources[gateway], &waiting.ticket, request, byteCount)
+	controller.Enqueue(waiting, coordinator.forwarding.getSource(gateway), &waiting.ticket, request, byteCount)
+}
+
+func (forwarding *forwardingState) getSource(gateway identity.NodeID) *admission.Source {
+	if forwarding.sources[gateway] == nil {
+		forwarding.sources[gateway] = &admission.Source{ID: uint64(gateway), IsPeer: true}
+	}
+	return forwarding.sources[gateway]
 }
 
 // Resume implements admission.Waiter.

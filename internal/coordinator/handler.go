@@ -51,7 +51,7 @@ func (coordinator *Coordinator) handleShardRequest(from identity.NodeID, request
 	case route == nil:
 		coordinator.replaceStaleRoute(request.IsSystem, request.Key, request.Generation)
 		handler.finish(&coordinatorpb.ShardResponse{Error: handler.newWrongShardError()})
-	case request.Request.GetTimeoutMilliseconds() != 0:
+	case request.Request.GetTimeoutMilliseconds() != 0, request.Request.GetWrite().GetSealChange() != nil:
 		handler.admitRequest(from)
 	case request.Request != nil:
 		handler.serveRequest(admission.Ticket{})
@@ -62,7 +62,7 @@ func (coordinator *Coordinator) handleShardRequest(from identity.NodeID, request
 	case request.Survey:
 		handler.surveyShard()
 	case request.Load != nil:
-		handler.loadRows()
+		handler.loadRows(from)
 	case request.SuspensionStep != nil: // Release 0.13.0 sends it with GetReadTimestamp.
 		handler.runSuspensionStep()
 	case request.GetReadTimestamp:

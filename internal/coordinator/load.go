@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/admission"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -72,12 +73,26 @@ func (load *chunkLoad) sendPart(planned keyspan.Span, done func(*coordinatorpb.S
 	}).start()
 }
 
-func (handler *shardHandler) loadRows() {
-	request := handler.request
-	respond := func(response *pb.LoadResponse, failure *pb.Error) {
-		handler.finish(&coordinatorpb.ShardResponse{Load: response, Error: failure})
+// loadRows takes a turn among the large writes. The wait ends before the gateway's attempt does.
+func (handler *shardHandler) loadRows(gateway identity.NodeID) {
+	coordinator, request := handler.coordinator, handler.request
+	key := request.Key // That may be the start of the shard.
+	if rows := request.Load.Rows; len(rows) > 0 {
+		key = rows[0].Key
 	}
-	loadIfPermitted := func(denial *pb.Error) {
+	task := admission.Task{
+		Class: admission.ClassLargeWrite, Principal: request.Principal, Key: key,
+		ByteCount: request.Load.GetBatchBytes(), RowCount: len(request.Load.Rows), Timeout: routing.AttemptTimeout / 2,
+	}
+	admission.RunTask(coordinator.options.Admission, coordinator.forwarding.getSource(gateway), task, handler.loadIfPermitted,
+		func(response *pb.LoadResponse, failure *pb.Error) {
+			handler.finish(&coordinatorpb.ShardResponse{Load: response, Error: failure})
+		})
+}
+
+func (handler *shardHandler) loadIfPermitted(respond func(*pb.LoadResponse, *pb.Error)) {
+	request := handler.request
+	loadUnlessDenied := func(denial *pb.Error) {
 		if denial != nil {
 			respond(nil, denial)
 		} else {
@@ -85,8 +100,8 @@ func (handler *shardHandler) loadRows() {
 		}
 	}
 	if authorizer := handler.coordinator.authorizer; authorizer != nil {
-		authorizer.AuthorizeLoad(request.Principal, request.Load, loadIfPermitted)
+		authorizer.AuthorizeLoad(request.Principal, request.Load, loadUnlessDenied)
 	} else {
-		loadIfPermitted(nil)
+		loadUnlessDenied(nil)
 	}
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 func TestSlowKeyLeavesForwardingToOthersAndEndsWithItsTimeouts(t *testing.T) {
@@ -69,4 +71,48 @@ func TestForwardedReadPassesTheLargeReadsOfAnotherKey(t *testing.T) {
 	})
 	require.True(t, scenario.runUntil(func() bool { return position > 0 }, 10*time.Second))
 	require.Less(t, position, 50)
+}
+
+func TestLoadOfOneTenantPassesTheChunksOfAnother(t *testing.T) {
+	t.Parallel()
+	const chunkCount = 60
+	scenario := startTwoShardScenario(t, 0)
+	gateway, value := scenario.machines[4], make([]byte, 512<<10)
+	asOf, finishedCount, position := scenario.requireCutoff(gateway), 0, 0
+	startLoad := func(key []byte, done func()) {
+		chunk := &pb.LoadRequest{Rows: []*pb.Row{{Key: key, Value: value, Timestamp: oldOrigin}}, AsOf: asOf}
+		gateway.node.Coordinator.LoadRows(chunk, "", func(_ *pb.LoadResponse, failure *pb.Error) {
+			require.Nil(t, failure)
+			finishedCount++
+			done()
+		})
+	}
+	require.Nil(t, scenario.serveOnGateway(gateway, &pb.Request{Get: &pb.GetRequest{Key: makeKey(1)}}).Error) // Large writes now share the leader.
+	gateway.process.Post(func() {
+		for index := range chunkCount {
+			startLoad(fmt.Appendf(makeKey(1), "/heavy/%d", index), func() {})
+		}
+		startLoad(append(makeKey(2), "/light"...), func() { position = finishedCount })
+	})
+	require.True(t, scenario.runUntil(func() bool { return finishedCount > chunkCount }, time.Minute))
+	require.Less(t, position, chunkCount/3)
+}
+
+func TestSealsTakeTurnsAmongThePurgesOfTheirLeader(t *testing.T) {
+	t.Parallel()
+	const sealCount = 1000
+	scenario := startTwoShardScenario(t, 0)
+	gateway, leader := scenario.machines[4], scenario.machines[1]
+	fence, finishedCount := scenario.issueFence(gateway, makeKeySpan(1, 2)), 0
+	gateway.process.Post(func() {
+		for index := range sealCount {
+			request := &pb.SealRequest{Span: pb.NewSpan(keyspan.FromKey(fmt.Appendf(makeKey(1), "/%d", index))), Fence: fence}
+			gateway.node.Purges.Seals.ChangeSeal("", request, false, func(_ *pb.SealResponse, failure *pb.Error) {
+				require.Nil(t, failure)
+				finishedCount++
+			})
+		}
+	})
+	require.True(t, scenario.runUntil(func() bool { return finishedCount == sealCount }, time.Minute))
+	require.Positive(t, leader.node.Admission.GetStats().Purge.QueuedCount)
 }
