@@ -215,7 +215,7 @@ func TestOneSlowPrefixOrShardLeavesSlotsForOthers(t *testing.T) {
 	shares := Shares{Limit: 300}
 	fillSlots := func(shardID uint64, getTenant func(index int) int) (slots []Slot) {
 		for index := range shares.Limit {
-			if slot, isAcquired := shares.TryAcquire(tuple.MustPack(getTenant(index), "counter", index), shardID); isAcquired {
+			if slot, isAcquired := shares.TryAcquire(tuple.MustPack(getTenant(index), "counter", index), shardID, 1); isAcquired {
 				slots = append(slots, slot)
 			}
 		}

@@ -3,7 +3,7 @@ package admission
 // Shares bounds the requests that a node forwards at once. It refuses first those of the key prefix, and then those of the shard,
 // that hold the most, so that one slow key or shard leaves slots for all others.
 type Shares struct {
-	// Limit is the number of slots. One prefix gets at most a third of them, and one shard half.
+	// Limit bounds the sum of the weights. One prefix gets at most a third of it and one more weight, and one shard half.
 	Limit int
 
 	usedCount                 int
@@ -11,24 +11,27 @@ type Shares struct {
 }
 
 // Slot is a request's part of Shares.
-type Slot struct{ prefix, shardID uint64 }
+type Slot struct {
+	prefix, shardID uint64
+	weight          int
+}
 
 // TryAcquire returns the slot of a request for key, which the shard with shardID holds.
-func (shares *Shares) TryAcquire(key []byte, shardID uint64) (slot Slot, isAcquired bool) {
+func (shares *Shares) TryAcquire(key []byte, shardID uint64, weight int) (slot Slot, isAcquired bool) {
 	first, second := HashPrefixes(key)
-	slot = Slot{prefix: first*31 + second, shardID: shardID}
+	slot = Slot{prefix: first*31 + second, shardID: shardID, weight: weight}
 	if freeCount := shares.Limit - shares.usedCount; 2*shares.prefixCounts[slot.prefix] >= freeCount || shares.shardCounts[shardID] >= freeCount {
 		return slot, false
 	}
 	if shares.prefixCounts == nil {
 		shares.prefixCounts, shares.shardCounts = map[uint64]int{}, map[uint64]int{}
 	}
-	shares.addSlots(slot, 1)
+	shares.addSlots(slot, weight)
 	return slot, true
 }
 
 // Release returns an acquired slot.
-func (shares *Shares) Release(slot Slot) { shares.addSlots(slot, -1) }
+func (shares *Shares) Release(slot Slot) { shares.addSlots(slot, -slot.weight) }
 
 func (shares *Shares) addSlots(slot Slot, count int) {
 	addCount := func(counts map[uint64]int, key uint64) {

@@ -131,7 +131,10 @@ func New(options Options) *Coordinator {
 		ledShards:     map[identity.ShardID]*ledShard{},
 		isUnavailable: map[identity.ShardID]bool{},
 	}
-	coordinator.forwarding = forwardingState{shares: admission.Shares{Limit: maxForwardedCount}, sources: map[identity.NodeID]*admission.Source{}}
+	coordinator.forwarding = forwardingState{
+		shares: admission.Shares{Limit: maxForwardedCount}, byteShares: admission.Shares{Limit: maxRequestBytes},
+		sources: map[identity.NodeID]*admission.Source{},
+	}
 	coordinator.readWindows = readWindows{limitBytes: max(int(8*options.Store.GetBudgets().ReadResultBytes), pb.MaxMultiGetBytes),
 		byShard: map[identity.ShardID]*readWindow{}}
 	coordinator.router = routing.NewRouter(routing.RouterOptions{

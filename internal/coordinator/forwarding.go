@@ -12,8 +12,9 @@ const maxForwardedCount = 3 * 4096
 
 // forwardingState has the admission of both ends of a forwarded request.
 type forwardingState struct {
-	shares  admission.Shares
-	sources map[identity.NodeID]*admission.Source
+	// shares counts the small requests, and byteShares the bytes of the others.
+	shares, byteShares admission.Shares
+	sources            map[identity.NodeID]*admission.Source
 }
 
 // ServeClient is Serve for a client's request. It stops retrying after the request's timeout. Cutoffs and purges wait for no other
@@ -23,12 +24,15 @@ func (coordinator *Coordinator) ServeClient(request *pb.Request, respond Respond
 		coordinator.Serve(request, respond)
 		return
 	}
-	key, shares := admission.GetKey(request), &coordinator.forwarding.shares
-	slot, isAcquired := shares.TryAcquire(key, coordinator.options.Routes.Find(key).GetShard().GetId())
+	key, shares, weight, unit := admission.GetKey(request), &coordinator.forwarding.shares, 1, "requests"
+	if size := request.SizeVT(); size > maxSmallRequestBytes {
+		shares, weight, unit = &coordinator.forwarding.byteShares, size, "bytes"
+	}
+	slot, isAcquired := shares.TryAcquire(key, coordinator.options.Routes.Find(key).GetShard().GetId(), weight)
 	if !isAcquired {
 		coordinator.stats.RefusedCount++
 		respond(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-			"the requests that node %d is forwarding for this key prefix or shard reach their share of %d", coordinator.options.NodeID, shares.Limit)})
+			"the requests that node %d is forwarding for this key prefix or shard reach their share of %d %s", coordinator.options.NodeID, shares.Limit, unit)})
 		return
 	}
 	job := &job{coordinator: coordinator, timeout: requestTimeout, isForwarded: true}

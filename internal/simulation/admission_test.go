@@ -35,6 +35,19 @@ func TestSlowKeyLeavesForwardingToOthersAndEndsWithItsTimeouts(t *testing.T) {
 	require.Equal(t, 4096, codeCounts[pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN])
 }
 
+func TestSlowLargeWritesLeaveForwardingToOthers(t *testing.T) {
+	t.Parallel()
+	scenario := startTwoShardScenario(t, 0)
+	gateway, slowKey, value := scenario.machines[4], append(makeKey(1), "/slow/file"...), make([]byte, 64<<10)
+	scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool { return bytes.Equal(request.Key, slowKey) })
+	gateway.process.Post(func() {
+		for range 1100 {
+			gateway.node.Serve(&pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: slowKey, Value: value}}}}, func(*pb.Response) {})
+		}
+	})
+	require.Nil(t, scenario.serveOnGateway(gateway, &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: makeKey(2), Value: value}}}}).Error)
+}
+
 func TestLeaderAdmitsForwardedRequestsButNotThoseOfTheCluster(t *testing.T) {
 	t.Parallel()
 	scenario := startTwoShardScenario(t, 0)
