@@ -109,6 +109,7 @@ func TestLoadOfOneTenantPassesTheChunksOfAnother(t *testing.T) {
 	})
 	require.True(t, scenario.runUntil(func() bool { return finishedCount > chunkCount }, time.Minute))
 	require.Less(t, position, chunkCount/3)
+	require.Greater(t, scenario.machines[1].node.Admission.GetStats().LargeWrite.QueuedCount, uint64(chunkCount*3/4))
 }
 
 func TestSealsTakeTurnsAmongThePurgesOfTheirLeader(t *testing.T) {
