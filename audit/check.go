@@ -39,7 +39,12 @@ func checkRecord(record *record, report *report) {
 	for _, requested := range record.cutoffs {
 		checker.checkCutoffTime(requested)
 	}
+	for _, events := range record.sessions {
+		checker.checkSession(*events)
+	}
 	checker.checkSeals()
+	checker.checkLeaders()
+	checker.checkBursts()
 	checker.countRaces()
 }
 
@@ -66,7 +71,9 @@ func inferOutcomes(record *record, report *report) {
 
 func (checker checker) checkRows(read *readRecord) {
 	checked, timestamp := promiseRule, read.pageTimestamps[0]
-	if read.replicaNode != 0 {
+	if read.followsMove {
+		checked = promiseSnapshots
+	} else if read.replicaNode != 0 {
 		checked = promiseReplicas
 	}
 	expected := checker.listRows(read)
@@ -88,12 +95,18 @@ func (checker checker) checkRows(read *readRecord) {
 	}
 }
 
-// checkFreshness requires that a latest read is not older than an earlier response about its keys.
+// checkFreshness requires that a latest read is not older than an earlier response about its keys. A session read may be.
 func (checker checker) checkFreshness(read *readRecord) {
 	var required uint64
 	for _, key := range checker.listKeys(read.span) {
 		history := checker.histories[key]
 		required = max(required, history.getAcknowledgedBefore(read.startTime), history.observed.findBelow(uint64(read.startTime)))
+	}
+	if read.session != nil {
+		if read.pageTimestamps[0] < required {
+			checker.countEvents("session reads that a latest read would have exceeded", 1)
+		}
+		return
 	}
 	checker.checkPromise(promiseFreshness, read.pageTimestamps[0] >= required,
 		"latest read of %q at time %v has timestamp %d, expected at least %d", read.span, read.startTime, read.pageTimestamps[0], required)

@@ -51,7 +51,7 @@ type node struct {
 type cluster struct {
 	binary string
 	nodes  []*node
-	id     uint64
+	id     atomic.Uint64
 	// hasFailed is set once the cluster has not recovered from a fault. Nothing is retried after that.
 	hasFailed atomic.Bool
 	// isolatedIDs, unless nil, are the nodes on one side of a partition.
@@ -107,7 +107,7 @@ func (cluster *cluster) startNodes(nodes ...*node) {
 		log, err := os.OpenFile(started.directory+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		requireNoError(err)
 		process := exec.Command(cluster.binary, "start", "--data-dir", started.directory, "--listen", started.address, "--advertise", started.proxyAddress,
-			"--join", joinAddresses(cluster.nodes[:5]), "--split-keys", "t04/,t08/k20,t12/", "--memory", "128MiB",
+			"--join", joinAddresses(cluster.nodes[:5]), "--split-keys", "t04/,t08/k20,t12/,"+bulkPrefix, "--memory", "128MiB",
 			"--history", history.String(), "--erasure-deadline", erasureDeadline.String())
 		process.Stdout, process.Stderr, process.Env = log, log, append(os.Environ(), "GOMAXPROCS=4", "GORACE=halt_on_error=1")
 		process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -140,6 +140,12 @@ func signalNodes(signal syscall.Signal, nodes ...*node) {
 	}
 }
 
+func pauseNodesFor(duration time.Duration, nodes ...*node) {
+	signalNodes(syscall.SIGSTOP, nodes...)
+	time.Sleep(duration)
+	signalNodes(syscall.SIGCONT, nodes...)
+}
+
 func killNodes(nodes ...*node) {
 	signalNodes(syscall.SIGKILL, nodes...)
 	for _, killed := range nodes {
@@ -150,13 +156,17 @@ func killNodes(nodes ...*node) {
 	}
 }
 
+func pickReplicaNodeID(shard *pb.ShardDescriptor) uint32 {
+	return uint32(shard.Replicas[rand.IntN(len(shard.Replicas))].Id)
+}
+
 func (node *node) holdsReplica(shard *pb.ShardDescriptor) bool {
 	return slices.ContainsFunc(shard.Replicas, func(replica *pb.ReplicaDescriptor) bool { return uint32(replica.Id) == node.id.Load() })
 }
 
 // getWitnessPath returns the file that docs/internals/formats/log.md describes.
 func (cluster *cluster) getWitnessPath(owner *node) string {
-	return fmt.Sprintf("/dev/shm/tidemark-%016x-%d.witness", cluster.id, owner.id.Load())
+	return fmt.Sprintf("/dev/shm/tidemark-%016x-%d.witness", cluster.id.Load(), owner.id.Load())
 }
 
 // removeWitnesses does what a reboot does to them.
@@ -170,7 +180,11 @@ func (cluster *cluster) removeWitnesses(nodes ...*node) error {
 
 // runCommand runs the command line against the cluster, and decodes its output into result unless that is nil.
 func (cluster *cluster) runCommand(result any, arguments ...string) error {
-	command := exec.Command(cluster.binary, append(arguments, "--output", "json", "--timeout", "10s", "--endpoints", joinAddresses(cluster.nodes))...)
+	return cluster.runCommandWithTimeout(10*time.Second, result, arguments...)
+}
+
+func (cluster *cluster) runCommandWithTimeout(timeout time.Duration, result any, arguments ...string) error {
+	command := exec.Command(cluster.binary, append(arguments, "--output", "json", "--timeout", timeout.String(), "--endpoints", joinAddresses(cluster.nodes))...)
 	var diagnostics strings.Builder
 	command.Stderr = &diagnostics
 	output, err := command.Output()
@@ -189,6 +203,12 @@ func (node *node) getRoutes() (*pb.GetRoutesResponse, error) {
 	return pb.NewKeyValueClient(node.connection).GetRoutes(ctx, &pb.GetRoutesRequest{})
 }
 
+func (node *node) getStatus() (*pb.NodeStatus, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
+	defer cancel()
+	return pb.NewAdminClient(node.connection).GetNodeStatus(ctx, &pb.GetNodeStatusRequest{IncludeReplicas: true})
+}
+
 // checkHealth returns nil if every node answers and every shard tolerates two failures.
 func (cluster *cluster) checkHealth() error {
 	for _, asked := range cluster.nodes {
@@ -199,7 +219,7 @@ func (cluster *cluster) checkHealth() error {
 		if err != nil {
 			return fmt.Errorf("node %s: %w", asked.address, err)
 		}
-		cluster.id = routes.ClusterId
+		cluster.id.Store(routes.ClusterId)
 		asked.id.Store(routes.NodeId)
 	}
 	var status struct {

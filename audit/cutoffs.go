@@ -2,7 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"os/exec"
+	"sync"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -20,12 +23,12 @@ type cutoffRecord struct {
 
 // recordCutoff requests a default cutoff, and waits long enough to get one that was fixed late.
 // A second request in the same batch is answered at once, which bounds the time of their arrival.
-func (run *auditRun) recordCutoff() {
+func (run *auditRun) recordCutoff(target *node) {
 	tenant := rand.IntN(tenantCount)
 	requested := cutoffRecord{span: span{makeKey(tenant, 0), makeKey(tenant+rand.IntN(3), keysPerTenant)}, startTime: run.record.getTime()}
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
-	stream, err := pb.NewKeyValueClient(run.pickNode().connection).Stream(ctx)
+	stream, err := pb.NewKeyValueClient(target.connection).Stream(ctx)
 	if err != nil {
 		return
 	}
@@ -49,6 +52,51 @@ func (run *auditRun) recordCutoff() {
 			}
 			return
 		}
+	}
+}
+
+// pauseLeaderDuringCutoffs stops the busiest leader for times around the limit, while it coordinates cutoffs.
+// The command line purges meanwhile, and its client asks that node first.
+func (run *auditRun) pauseLeaderDuringCutoffs(nodes []*node) {
+	var calls sync.WaitGroup
+	for range 8 {
+		leader := findBusiestLeader(nodes)
+		for range 8 {
+			calls.Go(func() {
+				time.Sleep(rand.N(20 * time.Millisecond))
+				run.recordCutoff(leader)
+			})
+		}
+		for range 3 {
+			calls.Go(run.recordPurgeCommand)
+		}
+		time.Sleep(rand.N(40 * time.Millisecond))
+		pauseNodesFor(rand.N(2*cutoffTimeout), leader)
+		time.Sleep(300 * time.Millisecond)
+	}
+	calls.Wait()
+}
+
+// recordPurgeCommand runs delete-range with a default cutoff, which it must either fix in time or give up.
+func (run *auditRun) recordPurgeCommand() {
+	const cutoffTimeoutExitCode = 8
+	bounds := drawSpan(rand.IntN(tenantCount), rand.IntN(keysPerTenant))
+	write := &writeRecord{id: run.lastWriteID.Add(1), rangeDeletes: []span{bounds}, hasDefaultCutoff: true, startTime: run.record.getTime()}
+	var result struct {
+		Commit  uint64 `json:"commit_timestamp,string"`
+		Cutoff  uint64 `json:"cutoff,string"`
+		PurgeID string `json:"purge_id"`
+	}
+	err := run.runCommandWithTimeout(callTimeout, &result, "delete-range", "--start", bounds.start, "--end", bounds.end, "--yes")
+	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && exit.ExitCode() == cutoffTimeoutExitCode {
+		run.countEvents("purge commands beside a paused leader: cutoff timeouts", 1)
+		return
+	}
+	if run.checkPromise(promiseRecovery, err == nil, "%v", err); err == nil {
+		write.writeResult = writeResult{outcome: outcomeAcknowledged, commit: result.Commit, cutoff: result.Cutoff, purgeID: result.PurgeID}
+		write.endTime = run.record.getTime()
+		run.record.addWrite(write)
+		run.countEvents("purge commands beside a paused leader: committed", 1)
 	}
 }
 

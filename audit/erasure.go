@@ -13,12 +13,17 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
-// findValues returns the files of nodes that hold one of values.
-func findValues(nodes []*node, values ...[]byte) (paths []string) {
+// findValues returns the files of nodes that hold one of values, directly or in a Zstandard frame.
+func findValues(nodes []*node, values ...[]byte) []string {
+	return searchFiles(nodes, func(file []byte) []byte { return append(file, decodeZstdFrames(file)...) }, values...)
+}
+
+func searchFiles(nodes []*node, decodeFile func([]byte) []byte, values ...[]byte) (paths []string) {
 	for _, searched := range nodes {
 		// Files come and go during the search, so errors are expected.
 		_ = filepath.WalkDir(searched.directory, func(path string, _ fs.DirEntry, _ error) error {
-			content, _ := os.ReadFile(path)
+			file, _ := os.ReadFile(path)
+			content := decodeFile(file)
 			for _, value := range values {
 				if bytes.Contains(content, getSearchPattern(value)) {
 					paths = append(paths, path)
@@ -59,7 +64,7 @@ func (run *auditRun) auditErasure(age time.Duration) time.Duration {
 	}
 	time.Sleep(age)
 	// The search must be able to find a value, or its later result proves nothing.
-	err := run.retryUntilSuccess(10*time.Second, func() error {
+	err := run.retryUntilSuccess(recoveryTimeout, func() error {
 		for index, value := range values {
 			if paths := findValues(run.nodes, value); len(paths) < 3 {
 				return fmt.Errorf("the value of %s is in the files %v, expected at least 3", keys[index], paths)
@@ -68,6 +73,11 @@ func (run *auditRun) auditErasure(age time.Duration) time.Duration {
 		return nil
 	})
 	run.checkPromise(promiseErasure, err == nil, "%v", err)
+	for _, value := range values {
+		if run.age > 0 && age > run.age && len(searchFiles(run.nodes, decodeZstdFrames, value)) > 0 {
+			run.countEvents(zstdErasureEvent, 1)
+		}
+	}
 	purge := run.runToEnd(&writeRecord{puts: keys[:1], deletes: keys[1:2], rangeDeletes: []span{makeKeySpan(keys[2])}, hasDefaultCutoff: true})
 	commitTime := time.Unix(0, int64(purge.commit))
 	err = run.retryUntilSuccess(run.duration+callTimeout+erasureDeadline, func() error {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -32,13 +31,23 @@ var faults = []fault{
 	{"moved directory returns", (*auditRun).returnMovedDirectory},
 	{"corrupt manifest", func(run *auditRun, nodes []*node) { run.corruptFiles(nodes[0], "tables/MANIFEST") }},
 	{"corrupt log", func(run *auditRun, nodes []*node) { run.corruptFiles(nodes[0], "log/*.log") }},
+	{"pause a leader during cutoffs", (*auditRun).pauseLeaderDuringCutoffs},
+	{"overload", (*auditRun).overloadNodes},
+	{"drain a leader", (*auditRun).drainLeader},
+	{"interrupt moves", (*auditRun).interruptMoves},
+	{"starve a leader", (*auditRun).starveLeader},
+}
+
+// shortFaultNames are the faults of -short. None of them checks a duration below recoveryTimeout.
+var shortFaultNames = []string{
+	"isolate 2", "kill all", "2 old copies", "pause a leader during cutoffs", "overload", "drain a leader", "interrupt moves", "starve a leader",
 }
 
 func sleepUpTo(limit time.Duration) { time.Sleep(limit/4 + rand.N(limit*3/4)) }
 
-// injectFaults runs each fault in turn until deadline, and at least once. It stops if the
+// injectFaults runs each of faults in turn until deadline, and at least once. It stops if the
 // cluster does not recover from one.
-func (run *auditRun) injectFaults(deadline time.Time) {
+func (run *auditRun) injectFaults(faults []fault, deadline time.Time) {
 	for index := 0; index < len(faults) || time.Now().Before(deadline); index++ {
 		sleepUpTo(2 * time.Second)
 		next, nodes := faults[index%len(faults)], slices.Clone(run.nodes)
@@ -77,7 +86,7 @@ func (run *auditRun) isolateNodes(nodes ...*node) {
 	reads.Wait()
 }
 
-// startStaleReads writes through the other nodes, and leaves latest reads of those keys in the
+// startStaleReads writes through the other nodes, and leaves latest reads and session reads of those keys in the
 // sockets of the paused nodes, which do not know that they have lost their leaderships.
 func (run *auditRun) startStaleReads(paused []*node) *sync.WaitGroup {
 	time.Sleep(time.Second)
@@ -88,6 +97,11 @@ func (run *auditRun) startStaleReads(paused []*node) *sync.WaitGroup {
 			run.runToEnd(&writeRecord{puts: []string{key}})
 			for _, target := range paused {
 				reads.Go(func() { _, _ = run.runRead(readRecord{span: makeKeySpan(key), directNode: target}, 1) })
+				reads.Go(func() {
+					session := run.startSession()
+					session.runWrite(&writeRecord{puts: []string{key}})
+					session.readSpan(makeKeySpan(key), target)
+				})
 			}
 		})
 	}
@@ -119,12 +133,9 @@ func (run *auditRun) changeShards() {
 		return
 	}
 	shard := routes.Routes[rand.IntN(len(routes.Routes))].Shard
-	source := uint32(shard.Replicas[rand.IntN(len(shard.Replicas))].Id)
 	for _, index := range rand.Perm(nodeCount) {
 		if target := run.nodes[index]; !target.holdsReplica(shard) {
-			if run.runCommand(nil, "shard", "move", fmt.Sprint(shard.Id), "--from", fmt.Sprint(source), "--to", fmt.Sprint(target.id.Load())) == nil {
-				run.countEvents("move commands", 1)
-			}
+			run.moveReplica(shard, target)
 			return
 		}
 	}

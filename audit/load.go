@@ -18,6 +18,7 @@ const (
 	maxShardCount = 28
 	writerCount   = 24
 	readerCount   = 12
+	sessionCount  = 8
 )
 
 var allKeys = span{"t", "u"}
@@ -46,9 +47,13 @@ func (run *auditRun) startLoad(ctx context.Context, group *sync.WaitGroup) {
 	for range 4 {
 		startRepeating(ctx, group, 0, run.recordSeal)
 	}
+	for range sessionCount {
+		startRepeating(ctx, group, 5*time.Millisecond, run.startSession().runStep)
+	}
+	startRepeating(ctx, group, 20*time.Millisecond, run.readArchive)
 	startRepeating(ctx, group, 5*time.Millisecond, run.runMultiGet)
 	startRepeating(ctx, group, 5*time.Millisecond, run.auditScanOptions)
-	startRepeating(ctx, group, 20*time.Millisecond, func() { group.Go(run.recordCutoff) })
+	startRepeating(ctx, group, 20*time.Millisecond, func() { group.Go(func() { run.recordCutoff(run.pickNode()) }) })
 }
 
 // writer is one client with one write in progress.
@@ -216,7 +221,7 @@ func (run *auditRun) repeatRead() {
 		return
 	}
 	read := *reads[oldestIndex+rand.IntN(len(reads)-oldestIndex)]
-	read.requestedTimestamp, read.directNode = read.pageTimestamps[0], nil
+	read.requestedTimestamp, read.directNode, read.session, read.followsMove = read.pageTimestamps[0], nil, nil, false
 	run.readEveryReplica(read, 100)
 }
 

@@ -36,6 +36,8 @@ type keyHistory struct {
 	versions []version
 	// cutoffs has the cutoff of each range delete over the key, at its commit timestamp.
 	cutoffs runningMaximum
+	// changes has the commit timestamp of each put, point delete and range delete of the key, at that timestamp.
+	changes runningMaximum
 	// acknowledged has the commit timestamp of each acknowledged write, at the time of its response.
 	acknowledged runningMaximum
 	// observed has the timestamp of the last change that each read saw, at the time of its response.
@@ -114,6 +116,7 @@ func buildModel(record *record) *model {
 			return getRank(left) - getRank(right)
 		})
 		history.cutoffs.finishPoints()
+		history.changes.finishPoints()
 		history.acknowledged.finishPoints()
 		history.sent.finishPoints()
 	}
@@ -132,6 +135,7 @@ func (model *model) addWrite(write *writeRecord) {
 	}
 	for _, key := range model.listWrittenKeys(write) {
 		history := model.histories[key]
+		history.changes = append(history.changes, point{write.commit, write.commit})
 		history.sent = append(history.sent, point{^uint64(write.startTime), ^write.commit})
 		if write.outcome == outcomeAcknowledged {
 			history.acknowledged = append(history.acknowledged, point{uint64(write.endTime), write.commit})
@@ -140,9 +144,11 @@ func (model *model) addWrite(write *writeRecord) {
 }
 
 // listKeys returns the keys in spans that any write named.
-func (model *model) listKeys(spans ...span) (keys []string) {
+func (model *model) listKeys(spans ...span) []string { return selectKeys(model.keys, spans...) }
+
+func selectKeys(sortedKeys []string, spans ...span) (keys []string) {
 	for _, bounds := range spans {
-		keys = append(keys, model.keys[sort.SearchStrings(model.keys, bounds.start):sort.SearchStrings(model.keys, bounds.end)]...)
+		keys = append(keys, sortedKeys[sort.SearchStrings(sortedKeys, bounds.start):sort.SearchStrings(sortedKeys, bounds.end)]...)
 	}
 	return keys
 }

@@ -20,6 +20,8 @@ const (
 	outcomeAcknowledged
 	outcomePreconditionFailed
 	outcomeSealed
+	// outcomeRefused is the error of a write's only attempt, with a code that says that it was not applied.
+	outcomeRefused
 )
 
 // precondition requires that key has the version with timestamp, or none if that is zero.
@@ -35,6 +37,7 @@ type writeResult struct {
 	purgeID        string
 	// actualTimestamp is the key's timestamp that a failed precondition reported.
 	actualTimestamp uint64
+	refusalCode     pb.ErrorCode
 }
 
 // writeRecord is one write call with all of its attempts. Times count from the start of the run.
@@ -78,6 +81,10 @@ type readRecord struct {
 	// pageTimestamps has the read timestamp of each page.
 	pageTimestamps []uint64
 	replicaNode    uint32
+	// followsMove is set if replicaNode has just received the shard.
+	followsMove bool
+	// session is set for a session read.
+	session *pb.SessionRead
 	// directNode, unless nil, is asked to serve the read from its own replica.
 	directNode         *node
 	rows               []row
@@ -89,12 +96,15 @@ type receipt struct{ commit, cutoff uint64 }
 
 // record is everything that the clients sent and received. The mutex guards it during the run.
 type record struct {
-	mutex     sync.Mutex
-	startTime time.Time
-	writes    []*writeRecord
-	reads     []*readRecord
-	cutoffs   []cutoffRecord
-	receipts  map[string]receipt
+	mutex       sync.Mutex
+	startTime   time.Time
+	writes      []*writeRecord
+	reads       []*readRecord
+	cutoffs     []cutoffRecord
+	receipts    map[string]receipt
+	sessions    []*[]sessionEvent
+	leaderships map[leadership]bool
+	drains      []drainRecord
 }
 
 func (record *record) getTime() time.Duration { return time.Since(record.startTime) }
@@ -115,4 +125,12 @@ func (record *record) addRead(read *readRecord) {
 	record.mutex.Lock()
 	defer record.mutex.Unlock()
 	record.reads = append(record.reads, read)
+}
+
+func (record *record) addLeaderships(leaderships []leadership) {
+	record.mutex.Lock()
+	defer record.mutex.Unlock()
+	for _, reported := range leaderships {
+		record.leaderships[reported] = true
+	}
 }

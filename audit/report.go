@@ -30,13 +30,17 @@ const (
 	promiseLimits        promise = "limits"
 	promiseRecovery      promise = "recovery"
 	promiseLinks         promise = "links"
+	promiseSessions      promise = "sessions"
+	promiseSnapshots     promise = "snapshots"
+	promiseLeaders       promise = "leaders"
+	promiseOverload      promise = "overload"
 	maxPrintedPerPromise         = 5
 )
 
 var promises = []promise{
 	promiseRule, promiseReplicas, promiseFreshness, promiseWriteOrder, promiseCutoff, promiseCutoffTime, promiseSeals, promiseScanOptions,
 	promiseRetries, promisePreconditions, promiseNames, promiseReceipts, promiseErasure, promiseImport, promiseLimits, promiseRecovery,
-	promiseLinks,
+	promiseLinks, promiseSessions, promiseSnapshots, promiseLeaders, promiseOverload,
 }
 
 // report collects the results of the checks. It is safe for concurrent use.
@@ -67,8 +71,8 @@ func (report *report) countEvents(name string, count int) {
 	report.eventCounts[name] += count
 }
 
-// printResults reports whether every promise was checked and kept.
-func (report *report) printResults(output io.Writer) (isPassed bool) {
+// printResults reports whether every promise was kept, each but skippedPromises was checked, and requiredEvents occurred.
+func (report *report) printResults(output io.Writer, skippedPromises []promise, requiredEvents []string) (isPassed bool) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	for _, name := range slices.Sorted(maps.Keys(report.eventCounts)) {
 		fmt.Fprintf(table, "%s\t%d\n", name, report.eventCounts[name])
@@ -77,9 +81,15 @@ func (report *report) printResults(output io.Writer) (isPassed bool) {
 	isPassed = true
 	for _, checked := range promises {
 		fmt.Fprintf(table, "%s\t%d\t%d\n", checked, report.checkCounts[checked], len(report.violations[checked]))
-		isPassed = isPassed && report.checkCounts[checked] > 0 && len(report.violations[checked]) == 0
+		isPassed = isPassed && (report.checkCounts[checked] > 0 || slices.Contains(skippedPromises, checked)) && len(report.violations[checked]) == 0
 	}
 	_ = table.Flush()
+	for _, name := range requiredEvents {
+		if report.eventCounts[name] == 0 {
+			fmt.Fprintf(output, "the count of %q is 0, so the run did not reach that mechanism\n", name)
+			isPassed = false
+		}
+	}
 	for _, checked := range promises {
 		for _, violation := range report.violations[checked][:min(len(report.violations[checked]), maxPrintedPerPromise)] {
 			fmt.Fprintf(output, "%s: %.1000s\n", checked, violation)

@@ -21,21 +21,25 @@ const (
 	callTimeout = recoveryTimeout + 30*time.Second
 )
 
-// makeValue returns 100 to 1,100 bytes that identify the write and the key. Those of every second
-// write end in zeros, so that log entries and table blocks are compressed.
+// makeValue returns 100 to 1,100 bytes that identify the write and the key. A third end in zeros
+// and a third in text, so that log entries and table blocks are compressed in each way.
 func makeValue(writeID uint64, key string) []byte {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], writeID)
 	copy(seed[8:], key)
 	value := make([]byte, 100+writeID%1000)
-	_, _ = rand.NewChaCha8(seed).Read(value) // It never fails.
-	if binary.LittleEndian.PutUint64(value, writeID); writeID%2 == 0 {
+	source := rand.NewChaCha8(seed)
+	_, _ = source.Read(value) // It never fails.
+	switch binary.LittleEndian.PutUint64(value, writeID); value[8] % 3 {
+	case 0:
 		clear(value[80:])
+	case 1:
+		fillWithText(value[80:], rand.New(source))
 	}
 	return value
 }
 
-// getSearchPattern returns the middle of a value's random bytes, which compression leaves as it is.
+// getSearchPattern returns the middle of a value's random bytes, which only entropy coding changes.
 func getSearchPattern(value []byte) []byte { return value[28:60] }
 
 func convertRow(returned *pb.Row) row {
@@ -162,16 +166,18 @@ func (run *auditRun) fetchCutoff(spans []span) uint64 {
 // runRead makes one attempt for each page, and records read if all succeed. A span of one key is a get.
 func (run *auditRun) runRead(read readRecord, pageLimit int) (*readRecord, error) {
 	read.rows, read.pageTimestamps, read.startTime = nil, nil, run.record.getTime()
-	timestamp := read.requestedTimestamp
+	timestamp, session := read.requestedTimestamp, read.session
 	for remaining := convertSpans(read.span)[0]; remaining != nil && (read.limit == 0 || len(read.rows) < read.limit); {
 		request := &pb.Request{Direct: read.directNode != nil}
 		if read.limit > 0 {
 			pageLimit = min(pageLimit, read.limit-len(read.rows))
 		}
 		if read.span.end == read.span.start+"\x00" {
-			request.Get = &pb.GetRequest{Key: remaining.Start, ReadTimestamp: timestamp, ReplicaNodeId: read.replicaNode}
+			request.Get = &pb.GetRequest{Key: remaining.Start, ReadTimestamp: timestamp, ReplicaNodeId: read.replicaNode, Session: session}
 		} else {
-			request.Scan = &pb.ScanRequest{Span: remaining, ReadTimestamp: timestamp, ReplicaNodeId: read.replicaNode, Reverse: read.isReverse, Limit: uint32(pageLimit)}
+			request.Scan = &pb.ScanRequest{
+				Span: remaining, ReadTimestamp: timestamp, ReplicaNodeId: read.replicaNode, Reverse: read.isReverse, Limit: uint32(pageLimit), Session: session,
+			}
 		}
 		response, page, err := sendRequest(cmp.Or(read.directNode, run.pickNode()), request, 3*attemptTimeout)
 		if err != nil {
@@ -187,6 +193,7 @@ func (run *auditRun) runRead(read readRecord, pageLimit int) (*readRecord, error
 			read.rows = append(read.rows, convertRow(returned))
 		}
 		read.pageTimestamps, timestamp, remaining = append(read.pageTimestamps, page.ReadTimestamp), page.ReadTimestamp, page.RemainingSpan
+		session = nil
 	}
 	read.endTime = run.record.getTime()
 	run.record.addRead(&read)

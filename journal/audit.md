@@ -238,8 +238,12 @@ Three defects were injected together, to see the new checks fail. No other promi
 | `preconditions` | A success matches the model there. A failure reports another version, which was not outdated. |
 | `names` | Repeated with a new request ID, and with a later cutoff or `requires_claim` |
 | `receipts` | `ListPurges` has each acknowledged purge, with its cutoff and commit timestamp |
-| `erasure` | The data directories are searched: they hold the values before, and not after. Half of the values are compressible. The deadline is checked after the faults. |
+| `erasure` | The data directories are searched: they hold the values before, and not after. Two thirds of the values are compressible, and every Zstandard frame is decoded. The deadline is checked after the faults. |
 | `import` | `put`, `export`, `delete-range`, `import` and `scan` in sequence |
 | `limits` | Eleven invalid writes; reads ever further ahead; the threshold of each `BELOW_GC_THRESHOLD` |
 | `recovery` | Within a minute, the cluster tolerates two failures again. Every retried write gets an answer, and no node exits by itself. |
 | `links` | Each of the two receives writes of 2 and of 2,000 mutations on both shards, and must acknowledge each within 5 s |
+| `sessions` | Each answer to a session is a set of spans at a timestamp. The model gives each key's last change at that timestamp, and no later session read of the key may be below it. The checker sees no token. |
+| `snapshots` | After each move, the new replica is read whole, now and at a timestamp from up to 10 s before the move |
+| `leaders` | Each node's own list of leaderships, twice a second; that of a drained node every 20 ms for 3 s |
+| `overload` | Each write of a burst has a marker row. No read may return a row of a refused one, and the rule covers the others. |
