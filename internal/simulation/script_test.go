@@ -28,6 +28,15 @@ type scenario struct {
 	client *client
 }
 
+// allowRecovery also ends the operator with the test, because a parked coroutine keeps its cluster for good.
+func (scenario *scenario) allowRecovery() {
+	scenario.cluster.allowRecovery()
+	scenario.t.Cleanup(func() {
+		scenario.successor.stopOperator()
+		scenario = nil // A finished test keeps this closure.
+	})
+}
+
 // runScenario runs script on several seeds. configure may be nil.
 func runScenario(t *testing.T, configure func(*parameters), script func(*scenario)) {
 	t.Parallel()
