@@ -52,6 +52,8 @@ type cluster struct {
 	binary string
 	nodes  []*node
 	id     atomic.Uint64
+	// hasLargeShard disables balancing, which would split that shard.
+	hasLargeShard bool
 	// hasFailed is set once the cluster has not recovered from a fault. Nothing is retried after that.
 	hasFailed atomic.Bool
 	// isolatedIDs, unless nil, are the nodes on one side of a partition.
@@ -108,7 +110,7 @@ func (cluster *cluster) startNodes(nodes ...*node) {
 		requireNoError(err)
 		process := exec.Command(cluster.binary, "start", "--data-dir", started.directory, "--listen", started.address, "--advertise", started.proxyAddress,
 			"--join", joinAddresses(cluster.nodes[:5]), "--split-keys", "t04/,t08/k20,t12/,"+bulkPrefix, "--memory", "128MiB",
-			"--history", history.String(), "--erasure-deadline", erasureDeadline.String())
+			"--history", history.String(), "--erasure-deadline", erasureDeadline.String(), fmt.Sprint("--disable-balancing=", cluster.hasLargeShard))
 		process.Stdout, process.Stderr, process.Env = log, log, append(os.Environ(), "GOMAXPROCS=4", "GORACE=halt_on_error=1")
 		process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		requireNoError(errors.Join(process.Start(), log.Close()))

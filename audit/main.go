@@ -44,6 +44,7 @@ func main() {
 	duration := flag.Duration("duration", 3*time.Minute, "how long faults are injected; each kind is injected at least once")
 	age := flag.Duration("age", 0, fmt.Sprintf("how long the first rows age before the load; from %v on, their tables use Zstandard", zstdAge))
 	isShort := flag.Bool("short", false, "inject half of the faults once, and check no duration that a busy machine can exceed")
+	hasLargeShard := flag.Bool("large-shard", false, "add a shard whose snapshots a follower sends, and disable the balancing that would split it")
 	basePort := flag.Int("base-port", 7520, fmt.Sprintf("the first of %d loopback ports", nodeCount))
 	flag.Parse()
 	// The nodes are killed when the thread that started them ends.
@@ -60,6 +61,7 @@ func main() {
 		cluster: newCluster(*binary, directory, *basePort), report: newReport(), record: &record{startTime: time.Now(), leaderships: map[leadership]bool{}},
 		directory: directory, duration: *duration, age: *age, isShort: *isShort,
 	}
+	run.hasLargeShard = *hasLargeShard
 	run.recordHistory()
 	run.printProgress("checking the record")
 	checkRecord(run.record, run.report)
@@ -67,7 +69,8 @@ func main() {
 	requiredEvents := []string{pageHitEvent, sessionReadEvent, tableSnapshotEvent, transferEvent, drainEvent, getBurstEvent(pb.ErrorCode_ERROR_CODE_OVERLOADED)}
 	if run.isShort {
 		skippedPromises = []promise{promiseLinks}
-	} else {
+	}
+	if run.hasLargeShard {
 		requiredEvents = append(requiredEvents, followerSnapshotEvent)
 	}
 	if run.age >= zstdAge {
@@ -100,6 +103,8 @@ func (run *auditRun) recordHistory() {
 		selectedFaults, faultDuration = slices.DeleteFunc(slices.Clone(faults), func(listed fault) bool { return !slices.Contains(shortFaultNames, listed.name) }), 0
 	} else {
 		run.auditFutureReads()
+	}
+	if run.hasLargeShard {
 		run.writeBulkRows()
 	}
 

@@ -12,10 +12,11 @@ import (
 const (
 	// bulkPrefix begins the last shard. Its rows fill over one table of 64 MiB, from which size a follower sends the snapshot.
 	bulkPrefix                  = "tz/"
-	bulkRowCount, bulkBatchSize = 250_000, 1000
+	bulkRowCount, bulkBatchSize = 200_000, 1000
 )
 
 func (run *auditRun) writeBulkRows() {
+	run.lastWriteID.Add(750) // The IDs up to 999 have the longest values.
 	for first := 0; first < bulkRowCount; first += bulkBatchSize {
 		write := &writeRecord{}
 		for index := range bulkBatchSize {
