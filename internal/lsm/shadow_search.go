@@ -43,7 +43,7 @@ func (search *shadowSearch) recoverSearched(tables []liveTable) {
 	}
 }
 
-// keyBitmap is a Bloom filter with one hash function.
+// keyBitmap is a Bloom filter in which a key sets three bits of one word.
 type keyBitmap []uint64
 
 func makeSampleBitmap(tables []liveTable) keyBitmap {
@@ -51,7 +51,7 @@ func makeSampleBitmap(tables []liveTable) keyBitmap {
 	for _, live := range tables {
 		sampleCount += len(live.file.SpaceSamples)
 	}
-	bitmap := make(keyBitmap, sampleCount+1) // One key in 64 is a false positive.
+	bitmap := make(keyBitmap, sampleCount+1) // One key in 2,000 is a false positive.
 	for _, live := range tables {
 		for _, sample := range live.file.SpaceSamples {
 			word, mask := bitmap.locateKey(sample.Key)
@@ -63,7 +63,7 @@ func makeSampleBitmap(tables []liveTable) keyBitmap {
 
 func (bitmap keyBitmap) locateKey(key []byte) (word *uint64, mask uint64) {
 	hash := xxhash.Sum64(key)
-	return &bitmap[hash/64%uint64(len(bitmap))], 1 << (hash % 64)
+	return &bitmap[hash>>32*uint64(len(bitmap))>>32], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63)
 }
 
 // PlanShadowSearch returns a background task that finds which of the tree's space is taken by overwritten or point-deleted
@@ -119,7 +119,7 @@ func (search *shadowSearch) searchTables(view *View) {
 	}
 }
 
-// lookUpSamples searches newer for the samples of tables. It takes them in key order, so that it reads each filter block once.
+// lookUpSamples searches newer for the samples of tables. It takes those that pass its filters in key order, so that it reads each index block once.
 func lookUpSamples(tables []liveTable, newer liveTable) error {
 	type sampleReference struct {
 		live  *liveTable
@@ -127,28 +127,29 @@ func lookUpSamples(tables []liveTable, newer liveTable) error {
 		key   []byte
 	}
 	var samples []sampleReference
+	filters := table.FilterReader{Table: newer.file.Table, RetainsFilters: true}
 	for tableIndex := range tables {
 		live := &tables[tableIndex]
 		for index, sample := range live.file.SpaceSamples {
-			if !sample.IsDelete && sample.Timestamp < newer.file.MaxTimestamp && live.getShadowedFrom(index) > newer.file.MinTimestamp && newer.span.ContainsKey(sample.Key) {
+			if sample.IsDelete || sample.Timestamp >= newer.file.MaxTimestamp || live.getShadowedFrom(index) <= newer.file.MinTimestamp || !newer.span.ContainsKey(sample.Key) {
+				continue
+			}
+			if mayContain, err := filters.MayContainKey(sample.Key); err != nil {
+				return err
+			} else if mayContain {
 				samples = append(samples, sampleReference{live, index, sample.Key})
 			}
 		}
 	}
 	slices.SortFunc(samples, func(left, right sampleReference) int { return bytes.Compare(left.key, right.key) })
-	filters := table.FilterReader{Table: newer.file.Table}
 	var cursor table.Cursor
 	for _, sample := range samples {
-		mayContain, err := filters.MayContainKey(sample.key)
-		if mayContain {
-			cursor.Open(newer.file.Table, keyspan.FromKey(sample.key), table.ModeBulk)
-			for entry, count := cursor.Next(), 0; entry != nil && count < maxShadowingVersionCount; entry, count = cursor.Next(), count+1 {
-				sample.live.observeVersion(sample.index, entry.Timestamp)
-			}
-			err = cursor.GetError()
-			cursor.Close()
+		cursor.Open(newer.file.Table, keyspan.FromKey(sample.key), table.ModeBulk)
+		for entry, count := cursor.Next(), 0; entry != nil && count < maxShadowingVersionCount; entry, count = cursor.Next(), count+1 {
+			sample.live.observeVersion(sample.index, entry.Timestamp)
 		}
-		if err != nil {
+		err := cursor.GetError()
+		if cursor.Close(); err != nil {
 			return err
 		}
 	}
@@ -165,9 +166,13 @@ func (search *shadowSearch) searchBuffer(view *View) {
 		search.sampledKeys = makeSampleBitmap(view.tables)
 	}
 	compareKey := func(sample table.SpaceSample, key []byte) int { return bytes.Compare(sample.Key, key) }
-	for _, reference := range references[search.searchedCount:] {
+	added := references[search.searchedCount:]
+	for index, reference := range added {
+		if index+prefetchDistance < len(added) {
+			chunks.prefetchKey(added[index+prefetchDistance])
+		}
 		key, _, timestamp := table.GetRecordVersion(chunks.getRecord(reference))
-		if word, mask := search.sampledKeys.locateKey(key); *word&mask == 0 {
+		if word, mask := search.sampledKeys.locateKey(key); *word&mask != mask {
 			continue
 		}
 		for _, live := range listOverlapping(view.tables, keyspan.FromKey(key)) {
