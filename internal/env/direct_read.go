@@ -1,5 +1,8 @@
 package env
 
+// MaxDirectReadCount bounds the direct reads that a DirectReadQueue has in progress. Further ones fail.
+const MaxDirectReadCount = 256
+
 // DirectRead is a disk read that bypasses the kernel's page cache, and occupies no thread until the disk answers.
 type DirectRead struct {
 	// The address and length of Buffer, and Offset, are multiples of DirectBlockBytes. The range may extend beyond the file.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -36,10 +37,10 @@ func newFetchingFixture(t *testing.T, options Options) *fetchingFixture {
 }
 
 func (shard *fetchingFixture) startFetches(fetches *Fetches) (finishFetches func()) {
-	var batch FetchBatch
+	var queue FetchQueue
 	callbackCount := 0
-	batch.AddFetches(fetches, func() { callbackCount++ })
-	batch.StartReads(func(callback func()) { shard.pending = append(shard.pending, callback) })
+	queue.AddFetches(fetches, func() { callbackCount++ })
+	queue.StartReads(func(callback func()) { shard.pending = append(shard.pending, callback) })
 	return func() {
 		for _, callback := range shard.pending {
 			require.Zero(shard.t, callbackCount)
@@ -179,4 +180,35 @@ func TestColdGetsOfAbsentKeysLoadTheFilters(t *testing.T) {
 	}
 	require.Positive(t, getAbsentKey(10))
 	require.Zero(t, getAbsentKey(5000))
+}
+
+func TestManyColdReadsBoundTheirDiskRequestsAndMemory(t *testing.T) {
+	shard := newFetchingFixture(t, Options{})
+	var queue FetchQueue
+	reads, fetchedCount := make([]Fetches, 300), 0
+	for index := range reads {
+		_, err := shard.scanInMode(keyspan.Span{}, ReadCached.WithFetches(&reads[index]))
+		require.ErrorIs(t, err, ErrWouldBlock)
+		queue.AddFetches(&reads[index], func() { fetchedCount++ })
+	}
+	for queue.CanStart() {
+		queue.StartReads(nil)
+		require.False(t, queue.CanStart())
+		require.LessOrEqual(t, len(shard.pending)/2, env.MaxDirectReadCount)
+		for _, callback := range shard.pending {
+			callback()
+		}
+		shard.pending = nil
+	}
+	require.Len(t, reads, fetchedCount)
+
+	_, err := shard.requirePage(ReadBlocking, &Fetches{}, 0, false) // It caches the chunks of the indexes that were fetched so often.
+	require.NoError(t, err)
+	_, err = shard.requirePage(ReadCached, &Fetches{}, 15_000, false)
+	require.ErrorIs(t, err, ErrWouldBlock, "the unfinished reads hold all memory for fetches")
+	for index := range reads {
+		reads[index].Release()
+	}
+	_, err = shard.requirePage(ReadCached, &Fetches{}, 15_000, false)
+	require.NoError(t, err)
 }

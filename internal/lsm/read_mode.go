@@ -8,8 +8,8 @@ type ReadMode = table.ReadMode
 // Fetches lets a read that must not block use the disk.
 type Fetches = table.Fetches
 
-// FetchBatch starts the Fetches of several reads.
-type FetchBatch = table.FetchBatch
+// FetchQueue starts the Fetches of all reads.
+type FetchQueue = table.FetchQueue
 
 // In ReadNonBlocking and ReadCached, a scan also fails instead of skipping many versions.
 var (

@@ -127,11 +127,15 @@ func Start(config Config) (*Node, error) {
 	config.Recovery.Owner = cmp.Or(config.Recovery.Owner, identity.Owner{ClusterID: config.Identity.ClusterID, NodeID: nodeID})
 	node := &Node{Loop: config.Loop, recovery: config.Recovery, Routes: routing.NewCache(), SystemRoutes: routing.NewCache()}
 	node.clusterID = config.Identity.ClusterID
+	var getReadUtilization func() float64
+	if config.GetReadUtilization != nil {
+		getReadUtilization = func() float64 { return max(config.GetReadUtilization(), node.Store.GetFetchUtilization()) }
+	}
 	node.Liveness = liveness.New(liveness.Options{
 		NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Clock: config.Clock, Logger: config.Logger,
 		GetSyncDelay: func() time.Duration { return node.Store.Disk.GetSyncDelay() },
 		GetCPUTime:   config.GetCPUTime, GetBusyTime: config.GetBusyTime, GetStolenShare: config.GetStolenShare,
-		GetReadUtilization: config.GetReadUtilization,
+		GetReadUtilization: getReadUtilization,
 		HasReplicas:        func() bool { return node.Store.HasReplicas() },
 		GetMachine:         func(id identity.NodeID) string { return node.Directory.GetMachine(id) },
 

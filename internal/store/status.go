@@ -126,5 +126,8 @@ func (store *Store) GetClientRefusal(id identity.ShardID) string {
 	return store.Repair.GetClientRefusal(id)
 }
 
+// GetFetchUtilization is replica.Host.GetFetchUtilization.
+func (store *Store) GetFetchUtilization() float64 { return store.host.GetFetchUtilization() }
+
 // HasWaitingReads reports whether a read of any replica waits for a confirmation, an apply or another write.
 func (store *Store) HasWaitingReads() bool { return store.host.HasWaitingReads() }

@@ -53,17 +53,18 @@ func (transient *transientBlock) release() {
 }
 
 // decodeTransient returns the data block at handle, which is within the fetched extent.
-func (fetched *fetch) decodeTransient(handle blockHandle) (*block, error) {
-	fetches := fetched.owner
-	isEqual := func(other *transientBlock) bool { return other.table == fetched.table && other.handle == handle }
+func (request *fetch) decodeTransient(handle blockHandle) (*block, error) {
+	fetches := request.owner
+	isEqual := func(other *transientBlock) bool { return other.table == request.table && other.handle == handle }
 	if index := slices.IndexFunc(fetches.transientBlocks, isEqual); index >= 0 {
 		return &fetches.transientBlocks[index].block, nil
 	}
 	transient := transientBlockPool.Get().(*transientBlock)
-	reader := blockReader{window: fetched.Buffer, windowOffset: fetched.Offset, offsets: transient.offsets}
-	if err := reader.fillBlock(&transient.block, fetched.table, handle, false, ReadBlocking); err != nil {
+	reader := blockReader{window: request.Buffer, windowOffset: request.Offset, offsets: transient.offsets}
+	if err := reader.fillBlock(&transient.block, request.table, handle, false, ReadBlocking); err != nil {
 		return nil, err
 	}
-	transient.table, transient.handle, fetches.transientBlocks = fetched.table, handle, append(fetches.transientBlocks, transient)
+	fetches.chargeBytes(request.table, cap(transient.data))
+	transient.table, transient.handle, fetches.transientBlocks = request.table, handle, append(fetches.transientBlocks, transient)
 	return &transient.block, nil
 }

@@ -11,12 +11,12 @@ const maxFetchCount = 48
 // fetchBuffers has only buffers of its own, whose sizes are powers of two. The Go allocator aligns those to a page.
 var fetchBuffers bufferpool.Pool
 
-// Fetches holds the extents that one read needs from the disk. An attempt of the read records those that it lacks, a FetchBatch
+// Fetches holds the extents that one read needs from the disk. An attempt of the read records those that it lacks, a FetchQueue
 // reads them without a thread, and the next attempt finds them. The read pins no table meanwhile. See journal/direct-reads.md.
 //
-// It belongs to the read, and from FetchBatch.AddFetches until that call's callback to the batch and then the loop.
+// It belongs to the read, and from FetchQueue.AddFetches until that call's callback to the queue.
 type Fetches struct {
-	// The first startedCount of extents have been passed to a batch, and runningCount of those are still being read.
+	// The first startedCount of extents have been passed to a queue, and runningCount of those are still being read.
 	extents                    []*fetch
 	startedCount, runningCount int
 	// hasFailed leaves further misses to the reads that block, which report errors.
@@ -24,6 +24,7 @@ type Fetches struct {
 	onFetched func()
 	// transientBlocks were decoded from the extents, and are in no cache.
 	transientBlocks []*transientBlock
+	chargedBytes    int64
 }
 
 // fetch is one extent. A table that an attempt reads has existed since any earlier attempt read it, so the file had its bytes all the time.
@@ -38,7 +39,7 @@ type fetch struct {
 	priorCount uint32
 }
 
-// HasUnstarted reports whether an attempt has recorded an extent since the last FetchBatch.AddFetches.
+// HasUnstarted reports whether an attempt has recorded an extent since the last FetchQueue.AddFetches.
 func (fetches *Fetches) HasUnstarted() bool { return len(fetches.extents) > fetches.startedCount }
 
 // hasStarted accepts nil.
@@ -46,8 +47,14 @@ func (fetches *Fetches) hasStarted() bool { return fetches != nil && fetches.sta
 
 // Release ends the use of fetches, none of which is running, and of the entries that its read's cursors have returned.
 func (fetches *Fetches) Release() {
-	for _, released := range fetches.extents[:fetches.startedCount] {
-		fetchBuffers.Put(released.buffer)
+	if len(fetches.extents) == 0 {
+		return
+	}
+	fetches.extents[0].table.store.files.fetchedBytes.Add(-fetches.chargedBytes)
+	for _, released := range fetches.extents {
+		if released.buffer != nil {
+			fetchBuffers.Put(released.buffer)
+		}
 	}
 	for _, released := range fetches.transientBlocks {
 		released.release()
@@ -78,7 +85,7 @@ func (fetches *Fetches) findRead(table *Table, extent blockHandle) *fetch {
 // canFetch reports whether an extent of file that the kernel lacks should bypass its page cache.
 func (cache *fileCache) canFetch(fetches *Fetches, file *openFile, extent blockHandle) bool {
 	return fetches != nil && !fetches.hasFailed && len(fetches.extents) < maxFetchCount && file.directReader != nil &&
-		extent.length <= maxResidentReadBytes && cache.recentFetches.countFetches(file.number, extent) < maxDirectFetchCount
+		cache.fetchedBytes.Load() < cache.maxFetchedBytes && extent.length <= maxResidentReadBytes && cache.recentFetches.countFetches(file.number, extent) < maxDirectFetchCount
 }
 
 func (fetches *Fetches) recordMiss(table *Table, extent blockHandle) {
@@ -87,51 +94,27 @@ func (fetches *Fetches) recordMiss(table *Table, extent blockHandle) {
 	}
 }
 
-func (finished *fetch) finishRead(byteCount int) {
-	fetches := finished.owner
-	if finished.isRead = finished.Offset+int64(byteCount) >= finished.extent.getEnd(); finished.isRead {
-		finished.priorCount = finished.table.store.files.recentFetches.addFetch(finished.table.Number, finished.extent)
+func (request *fetch) finishRead(byteCount int) {
+	fetches := request.owner
+	if request.isRead = byteCount > 0 && request.Offset+int64(byteCount) >= request.extent.getEnd(); request.isRead {
+		request.priorCount = request.table.store.files.recentFetches.addFetch(request.table.Number, request.extent)
 	}
-	fetches.hasFailed = fetches.hasFailed || !finished.isRead
+	fetches.hasFailed = fetches.hasFailed || !request.isRead
 	if fetches.runningCount--; fetches.runningCount == 0 {
 		fetches.onFetched()
 	}
 }
 
-// FetchBatch starts the fetches of several reads of one Store with one system call.
-type FetchBatch struct {
-	unstarted []*fetch
+func (request *fetch) allocateBuffer() {
+	request.Offset, request.Done = request.extent.offset/env.DirectBlockBytes*env.DirectBlockBytes, request.finishRead
+	blockCount := (request.extent.getEnd() - request.Offset + env.DirectBlockBytes - 1) / env.DirectBlockBytes
+	request.buffer = fetchBuffers.Get(int(blockCount) * env.DirectBlockBytes)
+	request.Buffer = *request.buffer
+	request.owner.chargeBytes(request.table, cap(request.Buffer))
 }
 
-// AddFetches takes the unstarted extents of fetches, which has some. onFetched runs on the loop once all have been read or have failed.
-func (batch *FetchBatch) AddFetches(fetches *Fetches, onFetched func()) {
-	batch.unstarted = append(batch.unstarted, fetches.extents[fetches.startedCount:]...)
-	fetches.runningCount, fetches.startedCount, fetches.onFetched = len(fetches.extents)-fetches.startedCount, len(fetches.extents), onFetched
-}
-
-// IsEmpty reports whether the batch has no extent.
-func (batch FetchBatch) IsEmpty() bool { return len(batch.unstarted) == 0 }
-
-// StartReads usually takes microseconds, but may block. It opens no file, because a table may have been removed since its attempt.
-// post is env.Loop.Post.
-func (batch FetchBatch) StartReads(post func(callback func())) {
-	var queue env.DirectReadQueue
-	reads := make([]*env.DirectRead, 0, len(batch.unstarted))
-	for _, next := range batch.unstarted {
-		next.Offset, next.Done = next.extent.offset/env.DirectBlockBytes*env.DirectBlockBytes, next.finishRead
-		blockCount := (next.extent.getEnd() - next.Offset + env.DirectBlockBytes - 1) / env.DirectBlockBytes
-		next.buffer = fetchBuffers.Get(int(blockCount) * env.DirectBlockBytes)
-		next.Buffer = *next.buffer
-		files := &next.table.store.files
-		file := files.acquireForDirectRead(next.table.Number)
-		if file == nil {
-			post(func() { next.finishRead(0) })
-			continue
-		}
-		defer files.releaseFile(file)
-		queue, reads = file.directReader.PrepareRead(&next.DirectRead), append(reads, &next.DirectRead)
-	}
-	if queue != nil {
-		queue.StartReads(reads)
-	}
+// chargeBytes counts memory that Release frees. It may run concurrently with finishRead.
+func (fetches *Fetches) chargeBytes(table *Table, byteCount int) {
+	fetches.chargedBytes += int64(byteCount)
+	table.store.files.fetchedBytes.Add(int64(byteCount))
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/wilvane/tidemark/internal/env"
 )
@@ -53,6 +54,9 @@ type fileCache struct {
 	fs        env.FS
 	directory string
 	capacity  int
+	// fetchedBytes is the memory of all Fetches. From maxFetchedBytes on, reads wait for the disk in their own tasks.
+	fetchedBytes    atomic.Int64
+	maxFetchedBytes int64
 
 	mutex   sync.Mutex
 	files   map[Number]*openFile

@@ -10,9 +10,6 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 )
 
-// maxDirectReadCount bounds the direct reads in progress. Further ones fail.
-const maxDirectReadCount = 256
-
 // aioEvent has the layout of the kernel's io_event.
 type aioEvent struct{ data, _, result, _ int64 }
 
@@ -25,19 +22,19 @@ type readQueue struct {
 
 	// mutex is never held during I/O. A request's data is an index of running.
 	mutex       sync.Mutex
-	running     [maxDirectReadCount]*env.DirectRead
+	running     [env.MaxDirectReadCount]*env.DirectRead
 	freeIndexes []int
 	failed      []*env.DirectRead
 
 	// events belongs to the loop.
-	events [maxDirectReadCount]aioEvent
+	events [env.MaxDirectReadCount]aioEvent
 }
 
 func (queue *readQueue) createContext() {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, maxDirectReadCount, uintptr(unsafe.Pointer(&queue.context)), 0); errno == 0 {
-		for index := range maxDirectReadCount {
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, env.MaxDirectReadCount, uintptr(unsafe.Pointer(&queue.context)), 0); errno == 0 {
+		for index := range env.MaxDirectReadCount {
 			queue.freeIndexes = append(queue.freeIndexes, index)
 		}
 	}

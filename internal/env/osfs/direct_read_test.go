@@ -15,7 +15,7 @@ func TestEachDirectReadEndsOnce(t *testing.T) {
 	if reader == nil {
 		t.Skip("the kernel has no cachestat")
 	}
-	const fileBytes, readCount = env.DirectBlockBytes - 100, maxDirectReadCount + 10
+	const fileBytes, readCount = env.DirectBlockBytes - 100, env.MaxDirectReadCount + 10
 	_, err := handle.WriteAt(block[:fileBytes], 0)
 	require.NoError(t, err)
 	require.NoError(t, handle.Sync())
@@ -44,5 +44,5 @@ func TestEachDirectReadEndsOnce(t *testing.T) {
 	require.Equal(t, map[int]int{fileBytes: 2, 0: 1}, runReads(3, func(reads []*env.DirectRead) { reads[1].Offset = 1 << 20 }), "beyond the end")
 	require.Equal(t, map[int]int{fileBytes: 1, 0: 2}, runReads(3, func(reads []*env.DirectRead) { reads[1].Descriptor = -1 }), "the kernel stops at a refusal")
 	require.Equal(t, map[int]int{0: 3}, runReads(3, func(reads []*env.DirectRead) { reads[0].Descriptor = -1 }))
-	require.Equal(t, map[int]int{fileBytes: maxDirectReadCount, 0: readCount - maxDirectReadCount}, runReads(readCount, func([]*env.DirectRead) {}))
+	require.Equal(t, map[int]int{fileBytes: env.MaxDirectReadCount, 0: readCount - env.MaxDirectReadCount}, runReads(readCount, func([]*env.DirectRead) {}))
 }
