@@ -57,6 +57,8 @@ type firstReads struct {
 	unitCount int
 	// Each pair has the same rows, without and with deletes.
 	pairs [][2]*patternShard
+	// If filler is set, each value is 1 KiB of it.
+	filler []byte
 }
 
 func runOverlapFirstReads(harness *Harness) {
@@ -92,11 +94,26 @@ func runOverlapFirstReads(harness *Harness) {
 	run.compareScansOfNewLeaders("after_restart")
 }
 
-func (run *firstReads) writeUnits(shard *patternShard, order []int) {
-	const writerCount, filledUnitCount, keptUnitCount = 60, 100, 100
-	rowCount := run.unitCount * shard.rowsPerUnit
+func (shard *patternShard) allocateRows(unitCount int) {
+	rowCount := unitCount * shard.rowsPerUnit
 	shard.written, shard.deleted = make([]client.Timestamp, rowCount), make([]client.Timestamp, rowCount)
+}
+
+func (run *firstReads) fillUnits(shard *patternShard, order []int) {
+	filledUnitCount := 100
+	if run.filler != nil { // A request has at most 1 MiB.
+		filledUnitCount = 20
+	}
+	shard.allocateRows(run.unitCount)
+	run.runConcurrently("write rows", len(order)/filledUnitCount, 8, func(job int) error {
+		return run.sendWrite(shard, order[job*filledUnitCount:][:filledUnitCount], nil)
+	})
+}
+
+func (run *firstReads) writeUnits(shard *patternShard, order []int) {
+	const writerCount, keptUnitCount = 60, 100
 	if shard.isRolling {
+		shard.allocateRows(run.unitCount)
 		run.runConcurrently("write and delete rows", writerCount, writerCount, func(writer int) (err error) {
 			var previous []int
 			for index := writer; index < len(order) && err == nil; index += writerCount {
@@ -106,9 +123,7 @@ func (run *firstReads) writeUnits(shard *patternShard, order []int) {
 		})
 		return
 	}
-	run.runConcurrently("write rows", len(order)/filledUnitCount, 8, func(job int) error {
-		return run.sendWrite(shard, order[job*filledUnitCount:][:filledUnitCount], nil)
-	})
+	run.fillUnits(shard, order)
 	if shard.hasDeletes {
 		deleted := slices.DeleteFunc(slices.Clone(order), func(unit int) bool { return unit%(len(order)/keptUnitCount) == 0 })
 		writes := slices.Collect(slices.Chunk(deleted, shard.unitsPerWrite))
@@ -125,7 +140,7 @@ func (run *firstReads) sendWrite(shard *patternShard, writtenUnits, deletedUnits
 	var changed []*client.Timestamp
 	for _, unit := range writtenUnits {
 		for row := unit * shard.rowsPerUnit; row < (unit+1)*shard.rowsPerUnit; row++ {
-			batch.Put(append(shard.getKey(row), 'r'), fmt.Appendf(nil, "%0100d", row))
+			batch.Put(append(shard.getKey(row), 'r'), run.makeValue(row))
 			changed = append(changed, &shard.written[row])
 		}
 	}
@@ -146,6 +161,14 @@ func (run *firstReads) sendWrite(shard *patternShard, writtenUnits, deletedUnits
 	defer shard.mutex.Unlock()
 	shard.commits = append(shard.commits, result.CommitTimestamp)
 	return err
+}
+
+func (run *firstReads) makeValue(row int) []byte {
+	const filledBytes = 1 << 10
+	if run.filler == nil {
+		return fmt.Appendf(nil, "%0100d", row)
+	}
+	return run.filler[row*filledBytes%len(run.filler):][:filledBytes]
 }
 
 // timeScan reads the first rows of the shard, checks them, and returns the time that their pages took.

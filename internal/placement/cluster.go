@@ -54,7 +54,7 @@ type Shard struct {
 	IsUnmeasured bool
 	// Target is the destination of the move in progress, or nil.
 	Target Copyset
-	// IsPinned is true if an operator placed the shard. Only a repair moves it.
+	// IsPinned is true if an operator placed the shard, or a restore is filling it. Only a repair moves it.
 	IsPinned bool
 	// HasLegacyBound is true if a consolidation may remove the start key, and IsMergeDelayed if it must wait to do so.
 	HasLegacyBound, IsMergeDelayed bool

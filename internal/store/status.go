@@ -24,6 +24,8 @@ type ReplicaInfo struct {
 	WeightedRequestCount uint64
 	// GCThreshold is the lowest readable timestamp.
 	GCThreshold hlc.Timestamp
+	// IsRestoring is set while a restore has closed the shard.
+	IsRestoring bool
 	// Boundary may be nil.
 	Boundary  *shardpb.Boundary
 	IsMerging bool
@@ -68,7 +70,8 @@ func (local *localShard) describeReplica() ReplicaInfo {
 	return ReplicaInfo{
 		GCThreshold: local.replica.GetState().GetReadThreshold(),
 		Status:      local.replica.GetStatus(), Bytes: tree.TableBytes + tree.BufferBytes, RequestCount: local.load.GetRequestCount(),
-		Boundary: local.replica.GetState().Boundary, IsMerging: local.replica.IsMerging(), WeightedRequestCount: local.getWeightedRequestCount(),
+		Boundary: local.replica.GetState().Boundary, IsMerging: local.replica.IsMerging(), IsRestoring: local.replica.GetState().IsRestoring(),
+		WeightedRequestCount: local.getWeightedRequestCount(),
 	}
 }
 

@@ -123,6 +123,9 @@ func (balancer *Balancer) splitBySize(shards []store.ReplicaInfo) {
 	for _, replica := range shards {
 		shardID := replica.Descriptor.GetShardID()
 		isTooLarge := balancer.isTooLarge(uint64(replica.Bytes), replica.Descriptor)
+		if replica.IsRestoring { // The shards that a restore fills first are far above the mean.
+			isTooLarge = uint64(replica.Bytes) > balancer.GetSplitBytes()
+		}
 		if _, mustWait := balancer.nextSizeSplitTimes[shardID]; !isTooLarge || mustWait || len(balancer.splitting) >= maxActiveSplitCount {
 			continue
 		}

@@ -217,10 +217,12 @@ func (balancer *Balancer) TakeChanges(replicas []store.ReplicaInfo) (changes []*
 		usage, hasLegacyBound, isTarget := meter.shards[shardID], balancer.hasLegacyBound(replica), balancer.options.Merger.IsTarget(shardID)
 		if usage.reported == nil || hasChanged(float64(usage.reported.Bytes), float64(replica.Bytes), reportedByteChange) ||
 			hasChanged(float64(usage.reported.RequestRate), usage.requestRate, reportedRateChange) ||
-			usage.reported.IsMerging != replica.IsMerging || usage.reported.HasLegacyBound != hasLegacyBound || usage.reported.IsMergeTarget != isTarget {
+			usage.reported.IsMerging != replica.IsMerging || usage.reported.HasLegacyBound != hasLegacyBound || usage.reported.IsMergeTarget != isTarget ||
+			usage.reported.IsRestoring != replica.IsRestoring {
 			usage.reported = &directorypb.ShardUsage{
 				ShardId: uint64(shardID), Bytes: uint64(replica.Bytes), RequestRate: float32(usage.requestRate),
 				IsMerging: replica.IsMerging, IsManuallySplit: replica.Boundary.GetIsManual(), HasLegacyBound: hasLegacyBound, IsMergeTarget: isTarget,
+				IsRestoring: replica.IsRestoring,
 			}
 			changes = append(changes, usage.reported)
 		}

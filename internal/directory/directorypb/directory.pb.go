@@ -1635,6 +1635,8 @@ type ShardUsage struct {
 	HasLegacyBound bool `protobuf:"varint,165,opt,name=has_legacy_bound,json=hasLegacyBound,proto3" json:"has_legacy_bound,omitempty"`
 	// The shard stores the copy of a merge, or prepares to.
 	IsMergeTarget bool `protobuf:"varint,166,opt,name=is_merge_target,json=isMergeTarget,proto3" json:"is_merge_target,omitempty"`
+	// A restore has closed the shard, so its size says little.
+	IsRestoring   bool `protobuf:"varint,167,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1714,6 +1716,13 @@ func (x *ShardUsage) GetHasLegacyBound() bool {
 func (x *ShardUsage) GetIsMergeTarget() bool {
 	if x != nil {
 		return x.IsMergeTarget
+	}
+	return false
+}
+
+func (x *ShardUsage) GetIsRestoring() bool {
+	if x != nil {
+		return x.IsRestoring
 	}
 	return false
 }
@@ -3796,7 +3805,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0fVerifiedReplica\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xff\x01\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xa3\x02\n" +
 	"\n" +
 	"ShardUsage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x14\n" +
@@ -3806,7 +3815,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"is_merging\x18< \x01(\bR\tisMerging\x12*\n" +
 	"\x11is_manually_split\x18= \x01(\bR\x0fisManuallySplit\x12)\n" +
 	"\x10has_legacy_bound\x18\xa5\x01 \x01(\bR\x0ehasLegacyBound\x12'\n" +
-	"\x0fis_merge_target\x18\xa6\x01 \x01(\bR\risMergeTarget\"\xb5\x01\n" +
+	"\x0fis_merge_target\x18\xa6\x01 \x01(\bR\risMergeTarget\x12\"\n" +
+	"\fis_restoring\x18\xa7\x01 \x01(\bR\visRestoring\"\xb5\x01\n" +
 	"\n" +
 	"LeaderHint\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +

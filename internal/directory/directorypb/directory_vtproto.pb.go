@@ -1623,6 +1623,18 @@ func (m *ShardUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRestoring {
+		i--
+		if m.IsRestoring {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.IsMergeTarget {
 		i--
 		if m.IsMergeTarget {
@@ -4414,6 +4426,9 @@ func (m *ShardUsage) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsMergeTarget {
+		n += 3
+	}
+	if m.IsRestoring {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8969,6 +8984,26 @@ func (m *ShardUsage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMergeTarget = bool(v != 0)
+		case 167:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestoring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestoring = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17501,6 +17536,26 @@ func (m *ShardUsage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsMergeTarget = bool(v != 0)
+		case 167:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestoring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestoring = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -152,7 +152,7 @@ func (mover *mover) startPlan(now time.Duration) {
 		_, isPinned := mover.pins[shardID]
 		input.Shards = append(input.Shards, placement.Shard{
 			Descriptor: descriptor, Leader: mover.getLeader(shardID), Bytes: usage.GetBytes(),
-			RequestRate: float64(usage.GetRequestRate()), IsUnmeasured: usage == nil, Target: mover.moves[shardID], IsPinned: isPinned,
+			RequestRate: float64(usage.GetRequestRate()), IsUnmeasured: usage == nil, Target: mover.moves[shardID], IsPinned: isPinned || usage.GetIsRestoring(),
 			IsMergeTarget: usage.GetIsMergeTarget() || isUnreportedTarget[shardID],
 		})
 		mover.mergeAttempts.describeSource(&input.Shards[len(input.Shards)-1], usage, now)
