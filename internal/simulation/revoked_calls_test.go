@@ -54,6 +54,12 @@ func (call admittedCall) loadRow(undoneIDs ...string) {
 	call.gateway.Coordinator.LoadRows(request, revokedUser, discardResult[*pb.LoadResponse](call.done))
 }
 
+func (call admittedCall) newUndoRequest() *pb.UndoRequest {
+	request := call.cluster.newUndoRequest(call.purgeID)
+	request.ClientRows = &pb.ClientRows{Spans: []*pb.Span{call.span}}
+	return request
+}
+
 func (call admittedCall) changeRetention(change retention.Change, allowsLarge bool) {
 	change.User, change.Request = revokedUser, &pb.ChangeRetentionRequest{Span: call.span, Fence: call.sealFence, AllowLarge: allowsLarge}
 	call.gateway.Purges.Retention.ChangePolicy(change, discardResult[*pb.ChangeRetentionResponse](call.done))
@@ -77,6 +83,23 @@ func listRevokedCalls() []revokedCall {
 					failure = pb.NewError(codeDenied, "%v", failure)
 				}
 				call.done(failure)
+			})
+		}},
+		{"PrepareUndo", write, func(call admittedCall) {
+			call.gateway.Undos.Prepare(revokedUser, call.newUndoRequest(), discardResult[*pb.Undo](call.done))
+		}},
+		{"CommitUndo", rangeDelete, func(call admittedCall) {
+			call.gateway.Undos.Commit(revokedUser, call.newUndoRequest(), discardResult[*pb.Undo](call.done))
+		}},
+		{"EndUndo", admin, func(call admittedCall) {
+			request := call.newUndoRequest()
+			call.gateway.Undos.Commit("", request, func(*pb.Undo, *pb.Error) {
+				call.gateway.Undos.End(revokedUser, request.Id, func(job *pb.Undo, failure *pb.Error) {
+					if job == nil && failure == nil {
+						failure = pb.NewError(codeDenied, "the user does not see the job")
+					}
+					call.done(failure)
+				})
 			})
 		}},
 		{"CreateLoadJob", read, func(call admittedCall) {

@@ -82,9 +82,9 @@ func (manager *Manager) observePolicy(value []byte) {
 		options.Logger.Warn("the cluster keeps its --history and --erasure-deadline until more than half of the nodes have this node's",
 			"history", retention.History, "erasure_deadline", retention.ErasureDeadline)
 	}
-	manager.policy = policy
+	manager.policy, manager.shardPolicy = policy, removeUndoIDs(policy)
 	manager.holds.observeVersions(policy, options.Loop.GetMonotonicTime())
-	options.OnPolicy(policy)
+	options.OnPolicy(manager.shardPolicy)
 }
 
 // policyCaller is who requests an update of the policy. It is zero for the cluster's own updates.

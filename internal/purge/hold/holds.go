@@ -183,7 +183,7 @@ func (manager *Manager) activateHold(requested *pb.Hold, done func(*pb.Hold, *pb
 		return
 	}
 	// If the hold is gone, the thresholds tell whether another node has refused it.
-	manager.options.Coordinator.LogGCPolicy(span, manager.policy, func(threshold hlc.Timestamp, failure *pb.Error) {
+	manager.options.Coordinator.LogGCPolicy(span, manager.shardPolicy, func(threshold hlc.Timestamp, failure *pb.Error) {
 		finish := func(failure *pb.Error) {
 			switch {
 			case failure != nil:

@@ -55,7 +55,7 @@ func (manager *Manager) CreateLoadJob(request *pb.CreateLoadJobRequest, owner Lo
 				done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "the load job %q ended while it was being created", request.Name))
 			default:
 				job := manager.policy.LoadJobs[index]
-				coordinator.LogGCPolicy(job.Span.GetKeySpan(), manager.policy, func(_ hlc.Timestamp, failure *pb.Error) {
+				coordinator.LogGCPolicy(job.Span.GetKeySpan(), manager.shardPolicy, func(_ hlc.Timestamp, failure *pb.Error) {
 					done(job, failure)
 				})
 			}

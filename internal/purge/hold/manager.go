@@ -36,9 +36,9 @@ type Options struct {
 // It belongs to the node's loop.
 type Manager struct {
 	options Options
-	// policy is immutable, and nil until the node knows the cluster's.
-	policy *shardpb.GCPolicy
-	holds  holdMaintenance
+	// policy is immutable, and nil until the node knows the cluster's. shardPolicy is the form that shards log.
+	policy, shardPolicy *shardpb.GCPolicy
+	holds               holdMaintenance
 	// CheckChange, unless it is nil, can refuse a user's change of the policy. It is set before the loop runs.
 	CheckChange func() *pb.Error
 	// CheckTimestamp refuses a timestamp that is too far ahead for a read. It is set before the loop runs.

@@ -32,7 +32,7 @@ func (manager *Manager) RestoreHolds(holds []*pb.Hold, check func() *pb.Error, d
 			done(failure)
 			return
 		}
-		manager.options.Coordinator.LogGCPolicy(keyspan.Span{}, manager.policy, func(_ hlc.Timestamp, failure *pb.Error) { done(failure) })
+		manager.options.Coordinator.LogGCPolicy(keyspan.Span{}, manager.shardPolicy, func(_ hlc.Timestamp, failure *pb.Error) { done(failure) })
 	})
 }
 

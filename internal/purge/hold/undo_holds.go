@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -70,7 +72,7 @@ func newUndoHoldRequest(policy *shardpb.GCPolicy, undoID string, needed UndoHold
 
 // LogPolicy calls done once each shard of span has logged the node's policy or a later one, with their highest GC threshold.
 func (manager *Manager) LogPolicy(span keyspan.Span, done func(hlc.Timestamp, *pb.Error)) {
-	manager.options.Coordinator.LogGCPolicy(span, manager.policy, done)
+	manager.options.Coordinator.LogGCPolicy(span, manager.shardPolicy, done)
 }
 
 // SyncPolicy succeeds once the node's policy has every change that had succeeded before the call.
@@ -91,6 +93,15 @@ func (manager *Manager) ReleaseUndoHolds(undoID string, version uint64, done fun
 		})
 		return nil
 	}, done)
+}
+
+// removeUndoIDs returns a policy that a shard can log before it has the cluster version of undos.
+func removeUndoIDs(policy *shardpb.GCPolicy) *shardpb.GCPolicy {
+	stripped := proto.CloneOf(policy)
+	for _, record := range stripped.Holds {
+		record.Hold.UndoId = ""
+	}
+	return stripped
 }
 
 func newUndoHoldError(hold *pb.Hold) *pb.Error {
