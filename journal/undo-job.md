@@ -34,6 +34,7 @@ From cluster version 7, `internal/undo` runs `purge undo`, `import --undo` and `
 | One hold of the hull at the oldest purge, even where a shard has passed it | My first plan, since such a hold still stops every threshold. But shards with equal holds may merge, and take the higher threshold. So the job replaces it by holds that no shard has passed. |
 | The last copied key as the cursor | Rejected for the erasure of that key. After a failure, one shard's rows are offered again, and count as superseded. |
 | An import's rows in the job | The server cannot continue a client's file. Only its holds, marks and policy stop are durable, and the holds end an hour after the last renewal. |
+| One job for each `--undo` of an import | Built first. An existing reproduction with 256 of them did not finish in 120 s. An import now prepares one job for the holds of 64 targets, and commits the targets that a batch covers together. |
 | Cancel the job when its command is interrupted | Rejected: that is the loss which the job is meant to prevent. |
 
 ## The checks

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -88,4 +90,19 @@ func TestUndoLoadsEachRowOnceOnManyShards(t *testing.T) {
 	runner.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--name", "mistake", "--yes")
 	require.Equal(t, importCounts{Loaded: rowCount}, runJSON[importCounts](runner, "purge", "undo", "mistake", "--yes"))
 	require.Equal(t, expected, runner.readRows("scan", "--prefix", "a/"))
+}
+
+// A job and a hold for each purge would exceed a tenant's quota, and wait for the ledger each time.
+func TestImportUndoesManyPurgesInFewJobs(t *testing.T) {
+	t.Parallel()
+	const purgeCount = 100
+	runner, cluster := startSingleNode(t, local.Options{})
+	arguments := []string{runner.exportRows("a/", purgeCount)}
+	for index := range purgeCount {
+		key := fmt.Sprintf("a/%05d", index)
+		arguments = append(arguments, "--undo", runJSON[purgeRecord](runner, "delete-range", "--start", key, "--end", key+"0", "--yes").PurgeID)
+	}
+	runner.requireImport(importCounts{Loaded: purgeCount}, arguments...)
+	require.Equal(t, 2, strings.Count(readTestFile(t, cluster.Nodes[0].LogPath), "undo committed"))
+	require.Empty(t, runner.listUndoRecords())
 }

@@ -37,12 +37,12 @@ type fileUndo struct {
 
 // targetMarker makes the changes of a fileUndo.
 type targetMarker interface {
-	// checkTarget changes nothing, and fails if markTarget would.
-	checkTarget(context.Context, *UndoTarget) error
+	// checkTargets changes nothing, and fails if markTargets would for the pending ones.
+	checkTargets(context.Context) error
 	// holdHistory keeps the point deletes that the targets hide, which a load job does not.
 	holdHistory(ctx context.Context, hasLoadJob bool) error
-	// markTarget stops the target's policy, marks its purges, and returns their IDs.
-	markTarget(context.Context, *UndoTarget) ([]string, error)
+	// markTargets stops the targets' policies, marks their purges, and returns their IDs.
+	markTargets(context.Context, []pendingTarget) ([]string, error)
 	// finish takes the result of the import, and returns the command's.
 	finish(context.Context, error) error
 }
@@ -74,7 +74,7 @@ func (target pendingTarget) coversRow(row client.Row, options client.LoadOptions
 func (importer *Importer) planFileUndo(ctx context.Context, targets []*UndoTarget, loads []*fileLoad) (*fileUndo, error) {
 	undo := &fileUndo{Importer: importer, loads: loads}
 	if undo.marker = (legacyMarker{undo}); importer.HasUndoJobs() {
-		undo.marker = &jobMarker{fileUndo: undo, jobs: map[*UndoTarget]*fileJob{}}
+		undo.marker = &jobMarker{fileUndo: undo}
 	}
 	for _, target := range targets {
 		description := target.describe()
@@ -88,10 +88,6 @@ func (importer *Importer) planFileUndo(ctx context.Context, targets []*UndoTarge
 			importer.PrintNotice("%s lies outside the exported keys or precedes the as-of time, so it is not marked undone.", description)
 			continue
 		}
-		err = undo.marker.checkTarget(ctx, target)
-		if err != nil {
-			return nil, err
-		}
 		index := len(undo.pending)
 		if target.PolicyID != "" { // Stopping it may be denied, so that precedes the other marks.
 			index = 0
@@ -101,7 +97,7 @@ func (importer *Importer) planFileUndo(ctx context.Context, targets []*UndoTarge
 	if count := len(undo.listAllIDs()); count > pb.MaxUndonePurgeCount {
 		return nil, newInputError("--undo names %d purges, above the limit of %d", count, pb.MaxUndonePurgeCount)
 	}
-	return undo, nil
+	return undo, undo.marker.checkTargets(ctx)
 }
 
 // findPolicySpan sets the policySpans of target if it names a current policy that overlaps a file. Only some shards have its purges.
@@ -188,28 +184,31 @@ func (undo *fileUndo) loadRows(ctx context.Context, rows []client.Row, options c
 func (undo *fileUndo) markCoveringTargets(ctx context.Context, rows []client.Row, options client.LoadOptions) ([]string, error) {
 	undo.mutex.Lock()
 	defer undo.mutex.Unlock()
-	findCoveringTarget := func() int {
-		return slices.IndexFunc(undo.pending, func(target pendingTarget) bool {
-			return slices.ContainsFunc(rows, func(row client.Row) bool { return target.coversRow(row, options) })
-		})
+	isCovering := func(target pendingTarget) bool {
+		return slices.ContainsFunc(rows, func(row client.Row) bool { return target.coversRow(row, options) })
 	}
-	if findCoveringTarget() >= 0 {
-		options.IsDryRun, options.UndonePurgeIDs = true, undo.listAllIDs()
-		result, err := undo.Cluster.Load(ctx, rows, options)
-		if err != nil {
-			return nil, err
+	if !slices.ContainsFunc(undo.pending, isCovering) {
+		return undo.markedIDs, nil
+	}
+	options.IsDryRun, options.UndonePurgeIDs = true, undo.listAllIDs()
+	result, err := undo.Cluster.Load(ctx, rows, options)
+	if err != nil {
+		return nil, err
+	}
+	rows = listUnsealedRows(rows, result.Results)
+	var covering, others []pendingTarget
+	for _, target := range undo.pending {
+		if isCovering(target) {
+			covering = append(covering, target)
+		} else {
+			others = append(others, target)
 		}
-		rows = listUnsealedRows(rows, result.Results)
 	}
-	for index := findCoveringTarget(); index >= 0; index = findCoveringTarget() {
-		purgeIDs, err := undo.marker.markTarget(ctx, undo.pending[index].UndoTarget)
-		if err != nil {
-			return nil, err
-		}
-		markedIDs := slices.Concat(undo.markedIDs, purgeIDs)
-		slices.Sort(markedIDs)
-		undo.markedIDs, undo.pending = slices.Compact(markedIDs), slices.Delete(undo.pending, index, index+1)
+	purgeIDs, err := undo.marker.markTargets(ctx, covering)
+	if err != nil {
+		return nil, err
 	}
+	undo.markedIDs, undo.pending = slices.Compact(slices.Sorted(slices.Values(append(purgeIDs, undo.markedIDs...)))), others
 	return undo.markedIDs, nil
 }
 

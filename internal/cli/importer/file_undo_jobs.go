@@ -2,34 +2,38 @@ package importer
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
-// jobMarker is a targetMarker with one undo job for each target.
+// maxJobTargetCount keeps the marks of one job within the preconditions of a write.
+const maxJobTargetCount = 64
+
+// jobMarker is a targetMarker. Jobs that never commit hold the history from the start, and others mark the targets as rows need them.
 type jobMarker struct {
 	*fileUndo
-	jobs map[*UndoTarget]*fileJob
-	// stopRenewals is nil unless a job has holds.
+	// holding are the prepared jobs. isHeld has their targets.
+	holding []*pb.UndoRequest
+	isHeld  map[*UndoTarget]bool
+	// committed are the jobs that have, or may have, marked their purges.
+	committed []*pb.Undo
+	// stopRenewals is nil before holdHistory has succeeded.
 	stopRenewals func()
 }
 
-type fileJob struct {
-	request *pb.UndoRequest
-	// committed is the job after its commit. mayHaveCommitted is also set if the outcome is unknown.
-	committed        *pb.Undo
-	mayHaveCommitted bool
-}
-
-func (marker *jobMarker) newRequest(target *UndoTarget) *pb.UndoRequest {
+func (marker *jobMarker) newRequest(targets []pendingTarget) *pb.UndoRequest {
 	var spans []keyspan.Span
-	request := target.newRequest()
-	request.ClientRows = &pb.ClientRows{AsOf: uint64(hlc.MaxTimestamp)}
+	request := &pb.UndoRequest{Id: client.NewUndoID(), ClientRows: &pb.ClientRows{AsOf: uint64(hlc.MaxTimestamp)}}
+	for _, target := range targets {
+		single := target.newRequest()
+		request.PurgeIds, request.PolicyIds = append(request.PurgeIds, single.PurgeIds...), append(request.PolicyIds, single.PolicyIds...)
+	}
+	request.PurgeIds = slices.Compact(slices.Sorted(slices.Values(request.PurgeIds)))
 	for _, load := range marker.loads {
 		spans, request.ClientRows.AsOf = append(spans, load.span), min(request.ClientRows.AsOf, uint64(load.options.AsOf))
 		if load.options.FillsAbsentKeys {
@@ -45,33 +49,36 @@ func (marker *jobMarker) newRequest(target *UndoTarget) *pb.UndoRequest {
 	return request
 }
 
-func (marker *jobMarker) checkTarget(ctx context.Context, target *UndoTarget) error {
-	marker.jobs[target] = &fileJob{request: marker.newRequest(target)}
-	_, err := marker.callUndo(ctx, marker.Cluster.CheckUndo, marker.jobs[target].request)
-	return err
+func (marker *jobMarker) checkTargets(ctx context.Context) error {
+	for targets := range slices.Chunk(marker.pending, maxJobTargetCount) {
+		if _, err := marker.callUndo(ctx, marker.Cluster.CheckUndo, marker.newRequest(targets)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (marker *jobMarker) holdHistory(ctx context.Context, hasLoadJob bool) error {
-	var held []*pb.UndoRequest
-	for _, target := range marker.pending {
-		_, oldest := marker.findHeldSpans(target)
+	marker.isHeld = map[*UndoTarget]bool{}
+	for targets := range slices.Chunk(marker.pending, maxJobTargetCount) {
+		_, oldest := marker.findHeldSpans(targets...)
 		if oldest == nil {
 			continue
 		}
-		job := marker.jobs[target.UndoTarget]
-		job.request.ClientRows.HeldTimestamp = uint64(oldest.options.AsOf)
-		if _, err := marker.callUndo(ctx, marker.Cluster.PrepareUndo, job.request); err == nil {
-			held = append(held, job.request)
-		} else if err := marker.checkHoldFailure(err, oldest, hasLoadJob); err != nil {
+		request := marker.newRequest(targets)
+		request.ClientRows.HeldTimestamp, marker.holding = uint64(oldest.options.AsOf), append(marker.holding, request)
+		_, err := marker.callUndo(ctx, marker.Cluster.PrepareUndo, request)
+		for _, target := range targets {
+			marker.isHeld[target.UndoTarget] = err == nil
+		}
+		if err := marker.checkHoldFailure(err, oldest, hasLoadJob); err != nil {
 			return err
-		} else {
-			job.request = marker.newRequest(target.UndoTarget)
 		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var renewals sync.WaitGroup
 	marker.stopRenewals = func() { cancel(); renewals.Wait() }
-	for _, request := range held {
+	for _, request := range marker.holding {
 		renewals.Go(func() {
 			for waitForDelay(ctx, jobRenewalInterval) {
 				_, _ = marker.callUndo(ctx, marker.Cluster.PrepareUndo, request) // Without the hold, a load fails if it lacks history.
@@ -81,14 +88,27 @@ func (marker *jobMarker) holdHistory(ctx context.Context, hasLoadJob bool) error
 	return nil
 }
 
-func (marker *jobMarker) markTarget(ctx context.Context, target *UndoTarget) ([]string, error) {
-	job := marker.jobs[target]
-	undo, err := marker.commitJob(ctx, job.request)
-	if undo.GetState() > pb.UndoState_UNDO_STATE_PREPARED {
-		job.committed = undo
+func (marker *jobMarker) markTargets(ctx context.Context, covering []pendingTarget) (purgeIDs []string, _ error) {
+	for targets := range slices.Chunk(covering, maxJobTargetCount) {
+		request := marker.newRequest(targets)
+		// Only a job with a hold of its own stops its policies also without this command.
+		isUnheld := func(target pendingTarget) bool { return !marker.isHeld[target.UndoTarget] }
+		if _, oldest := marker.findHeldSpans(targets...); oldest != nil && len(request.PolicyIds) > 0 && !slices.ContainsFunc(targets, isUnheld) {
+			request.ClientRows.HeldTimestamp = uint64(oldest.options.AsOf)
+		}
+		undo, err := marker.commitJob(ctx, request)
+		if undo.GetState() == pb.UndoState_UNDO_STATE_PREPARED {
+			undo.PurgeIds = slices.Concat(request.PurgeIds, request.PolicyIds)
+		}
+		if undo != nil {
+			marker.committed = append(marker.committed, undo)
+		}
+		if err != nil {
+			return nil, err
+		}
+		purgeIDs = append(purgeIDs, undo.PurgeIds...)
 	}
-	job.mayHaveCommitted = job.mayHaveCommitted || undo != nil
-	return undo.GetPurgeIds(), err
+	return purgeIDs, nil
 }
 
 // finish leaves the holds of an import that has changed something until their timeout, for a rerun by any user.
@@ -96,25 +116,22 @@ func (marker *jobMarker) finish(ctx context.Context, err error) error {
 	if marker.stopRenewals != nil {
 		marker.stopRenewals()
 	}
-	var markedIDs, possibleIDs []string
-	isIncomplete := false
-	for _, job := range marker.jobs {
-		isIncomplete = isIncomplete || err != nil && job.mayHaveCommitted
-		if markedIDs = append(markedIDs, job.committed.GetPurgeIds()...); job.mayHaveCommitted && job.committed == nil {
-			possibleIDs = slices.Concat(possibleIDs, job.request.PurgeIds, job.request.PolicyIds)
+	if err == nil || len(marker.committed) == 0 {
+		for _, undo := range marker.committed {
+			marker.endJob(ctx, undo.Id)
 		}
-	}
-	if !isIncomplete {
-		for _, job := range marker.jobs {
-			if job.mayHaveCommitted || job.request.ClientRows.HeldTimestamp != 0 {
-				marker.endJob(ctx, job.request.Id)
-			}
+		for _, request := range marker.holding {
+			marker.endJob(ctx, request.Id)
 		}
 		return err
 	}
-	changes := describeMarks(slices.Compact(slices.Sorted(slices.Values(markedIDs))))
-	if slices.Sort(possibleIDs); len(possibleIDs) > 0 {
-		changes += fmt.Sprintf("these may be marked undone: %s; ", FormatIDs(possibleIDs))
+	var markedIDs, possibleIDs []string
+	for _, undo := range marker.committed {
+		if undo.State == pb.UndoState_UNDO_STATE_PREPARED {
+			possibleIDs = append(possibleIDs, undo.PurgeIds...)
+		} else {
+			markedIDs = append(markedIDs, undo.PurgeIds...)
+		}
 	}
-	return &IncompleteUndoError{err, changes + rerunAdvice}
+	return &IncompleteUndoError{err, describeMarks(markedIDs) + describePossibleMarks(possibleIDs) + rerunAdvice}
 }

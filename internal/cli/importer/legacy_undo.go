@@ -152,9 +152,13 @@ func (importer *Importer) stopTarget(ctx context.Context, target *UndoTarget, is
 // legacyMarker is a targetMarker.
 type legacyMarker struct{ *fileUndo }
 
-func (marker legacyMarker) checkTarget(ctx context.Context, target *UndoTarget) error {
-	_, err := marker.checkLegacyTarget(ctx, target)
-	return err
+func (marker legacyMarker) checkTargets(ctx context.Context) error {
+	for _, target := range marker.pending {
+		if _, err := marker.checkLegacyTarget(ctx, target.UndoTarget); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (marker legacyMarker) holdHistory(ctx context.Context, hasLoadJob bool) error {
@@ -165,15 +169,21 @@ func (marker legacyMarker) holdHistory(ctx context.Context, hasLoadJob bool) err
 	return marker.checkHoldFailure(marker.holdPermittedSpans(ctx, spans, oldest.options.AsOf), oldest, hasLoadJob)
 }
 
-func (marker legacyMarker) markTarget(ctx context.Context, target *UndoTarget) ([]string, error) {
-	err := marker.repeatLastCheck(ctx, target)
-	if err == nil {
-		err = marker.stopTarget(ctx, target, marker.isRelevant)
+func (marker legacyMarker) markTargets(ctx context.Context, targets []pendingTarget) (purgeIDs []string, _ error) {
+	for _, target := range targets {
+		err := marker.repeatLastCheck(ctx, target.UndoTarget)
+		if err == nil {
+			err = marker.stopTarget(ctx, target.UndoTarget, marker.isRelevant)
+		}
+		if err == nil {
+			_, err = marker.markTarget(ctx, target.UndoTarget, false)
+		}
+		if err != nil {
+			return nil, err
+		}
+		purgeIDs = append(purgeIDs, target.newRequest().PurgeIds...)
 	}
-	if err == nil {
-		_, err = marker.Importer.markTarget(ctx, target, false)
-	}
-	return target.newRequest().PurgeIds, err
+	return purgeIDs, nil
 }
 
 func (marker legacyMarker) finish(_ context.Context, err error) error {

@@ -36,7 +36,7 @@ func AddPossibleMarks(err error, purgeIDs []string) error {
 	if len(purgeIDs) == 0 {
 		return err
 	}
-	return &IncompleteUndoError{err, "these purges may be marked undone: " + FormatIDs(purgeIDs) + "; " + rerunAdvice}
+	return &IncompleteUndoError{err, describePossibleMarks(purgeIDs) + rerunAdvice}
 }
 
 // HasUndoJobs reports whether the cluster runs undos.
@@ -69,10 +69,18 @@ func (importer *Importer) RunUndoJob(ctx context.Context, request *pb.UndoReques
 }
 
 func describeMarks(purgeIDs []string) string {
-	if len(purgeIDs) == 0 {
+	return describeIDs("these purges are marked undone", purgeIDs)
+}
+
+func describePossibleMarks(purgeIDs []string) string {
+	return describeIDs("these purges may be marked undone", purgeIDs)
+}
+
+func describeIDs(label string, ids []string) string {
+	if len(ids) == 0 {
 		return ""
 	}
-	return "these purges are marked undone: " + FormatIDs(purgeIDs) + "; "
+	return label + ": " + FormatIDs(ids) + "; "
 }
 
 // isRefusal reports whether the cluster has answered err, and would answer it again.
