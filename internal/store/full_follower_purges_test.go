@@ -5,24 +5,24 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // If the follower logged more purges than it can flush, the log would keep the segment of each start.
-func TestFullFollowerRestartsAfterManyPurges(t *testing.T) { restartAfterManyPurges(t, t, 0) }
-
-func TestThirdFullFollowerRestartsAfterManyPurges(t *testing.T) {
+func TestFullFollowerRestartsAfterManyPurges(t *testing.T) {
 	t.Parallel()
-	restartAfterManyPurges(t, knownbug.AllowFailure(t, "full-follower-cannot-checkpoint-receipts"), 2)
+	for followerIndex := range 4 {
+		t.Run(fmt.Sprint("follower ", followerIndex), func(t *testing.T) {
+			t.Parallel()
+			restartAfterManyPurges(t, followerIndex)
+		})
+	}
 }
 
-// restartAfterManyPurges reports to expectation if the follower is left without the space for a start.
-func restartAfterManyPurges(t *testing.T, expectation assert.TestingT, followerIndex int) {
+func restartAfterManyPurges(t *testing.T, followerIndex int) {
 	const purgeCount, restartCount = 10000, 500
 	cluster := startFullCluster(t, func(*testCluster) []*testNode { return nil })
 	full := cluster.listFollowers()[followerIndex]
@@ -40,9 +40,7 @@ func restartAfterManyPurges(t *testing.T, expectation assert.TestingT, followerI
 		full.kill()
 		cluster.startNode(full)
 		cluster.world.RunFor(800 * time.Millisecond)
-		if !assert.GreaterOrEqual(expectation, full.store.Disk.GetUsage().AvailableBytes, startBytes, "restart %d", index) {
-			return
-		}
+		require.GreaterOrEqual(t, full.store.Disk.GetUsage().AvailableBytes, startBytes, "restart %d", index)
 	}
 }
 

@@ -211,12 +211,12 @@ func (allocator *Allocator) GetMaxCompactionReservation() int64 {
 
 // GetAppendSpace returns the number of bytes of writes that a log of logBytes may add, so that a checkpoint of its entries still fits above
 // the part of the ballast that is kept for a start. Without that checkpoint, the log would keep the segment of each later start.
-// It uses the full size of that part, which would otherwise halve with each restart.
-func (allocator *Allocator) GetAppendSpace(logBytes int64) int64 {
+// That checkpoint also rewrites the unpublished receipts, which have receiptBytes. It uses the full size of that part, which would otherwise halve with each restart.
+func (allocator *Allocator) GetAppendSpace(logBytes, receiptBytes int64) int64 {
 	const expansionFactor = 3 // The manifest has a span of a purge in its tombstone and its receipt, and the log compresses it.
 	usage := allocator.last.Usage
 	reserved := allocator.computeReservations(usage, 0, 0)
 	// Most of a larger log is in checkpoints already, or has rows that only a range delete can make room for.
-	checkpointBytes := min(expansionFactor*logBytes, int64(reserved.logBytes/2))
+	checkpointBytes := min(expansionFactor*logBytes, int64(reserved.logBytes/2)) + receiptBytes
 	return max(int64(usage.AvailableBytes)-int64(reserved.getStartBytes()*3/2)-checkpointBytes, 0) / (1 + expansionFactor)
 }

@@ -60,7 +60,7 @@ func (monitor *DiskMonitor) RecordDiskUsage(measurement diskspace.Measurement) {
 	monitor.RecordMeasurement(measurement)
 	monitor.scheduler.engine.SetCompactionSpace(monitor.GetMaxCompactionReservation())
 	if diskState.RefusesPointDeletes {
-		diskState.MaxAppendBytes = monitor.GetAppendSpace(monitor.scheduler.log.GetBytes())
+		diskState.MaxAppendBytes = monitor.GetAppendSpace(monitor.scheduler.log.GetBytes(), monitor.measureReceipts())
 	}
 	if diskState.RefusesPuts && !wasFull {
 		monitor.scheduler.Logger.Warn("the disk is nearly full; shards without a quorum of other disks refuse puts", "available_bytes", usage.AvailableBytes)
@@ -90,4 +90,14 @@ func (monitor *DiskMonitor) GetDiskFault() string {
 // be on another volume, so their delay counts too.
 func (monitor *DiskMonitor) GetSyncDelay() time.Duration {
 	return max(monitor.scheduler.log.EstimateBacklogDelay(), monitor.volumes.GetTableDelay())
+}
+
+// measureReceipts returns the size of the replicas' unpublished receipts.
+func (monitor *DiskMonitor) measureReceipts() (byteCount int64) {
+	for local := range monitor.scheduler.Replicas.ListRunningShards() {
+		for _, receipt := range local.Replica.GetState().Receipts {
+			byteCount += int64(receipt.SizeVT())
+		}
+	}
+	return byteCount
 }
