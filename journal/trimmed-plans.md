@@ -42,11 +42,7 @@ It found one mistake in my first version: a held receipt below the expiry bound,
 | Cross-shard purges | The wait for receipts includes those that are decided but unresolved. |
 | Backups, restores | A take-over precedes the trimming, so a repository that refuses it delays the erasure of bounds. If a predecessor's repository is attached afterwards, every span needs a new base (untested). |
 | Undo | The plan keeps its undone IDs. |
-| Old disks | An old disk has the full plan, and trims it again. A service whose rows precede a plan that its node has trimmed refuses to start (untested). |
+| Old disks | An old disk has the full plan, and trims it again before its regression ends (`TestOldDiskWithAWholePlanKeepsNoBoundAfterItsErasure`). A service whose rows precede a plan that its node has trimmed refuses to start (untested). |
 | Full disks | The write uses the ballast, as a freeze does. After a failure the next period repeats it. |
 | Splits, moves, holds, seals, loads, feeds, roles | None: they read only the plan's members, timestamps and roles, which stay. |
 | Mixed releases | Nothing is trimmed below cluster version 7. The plans of earlier releases are trimmed after the finalization. |
-
-## What is left
-
-[A gap after a merge with an idle shard](bugs/idle-merge-gives-up-purges.md) still gives up intact purges. A plan could now keep the gap's span. But a shard drops that span after `--history`, and at once if the bound was purged, so that would fix only the first hours.

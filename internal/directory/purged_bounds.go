@@ -103,6 +103,7 @@ func (eraser *boundEraser) updateLimits() {
 	for _, target := range eraser.catalog.GetCluster().GetBoundErasureTargets() {
 		pass.eraseFromNode(hlc.Timestamp(target))
 	}
+	pass.limitOldPlan()
 	eraser.lastRecord = eraser.catalog.GetCluster()
 	eraser.limits = watermark.ComputeMin(pass.builder.BuildMap(), store.Watermarks.GetWatermarks())
 	store.Erasure.SetEarlyTargets(pass.targets)
@@ -111,6 +112,14 @@ func (eraser *boundEraser) updateLimits() {
 	}
 	if pass.needsCleanup && !eraser.isCleaning {
 		eraser.startCleanup()
+	}
+}
+
+// limitOldPlan keeps the node's regression until it has trimmed its plans again. They can have a bound that is no longer a target.
+func (pass *boundPass) limitOldPlan() {
+	regressed := pass.GetNode(pass.options.NodeID).GetRegressedWatermarks()
+	if regressed != nil && pass.awaitsPlanTrimming() && pass.catalog.GetCluster().GetBoundsErasedThrough() > pass.options.Recoveries[0].StartTimestamp {
+		pass.builder.AddAllKeys(regressed.ToMap().GetLowest())
 	}
 }
 
@@ -128,7 +137,7 @@ func (pass *boundPass) limitMarkedBound(local *replica.Replica) {
 		span.Start = pass.options.Routes.FindEdge(keyspan.Span{End: span.Start}, true).Span.Start
 	}
 	pass.builder.AddSpan(span, commit-1)
-	if !local.IsLeader() && commit <= state.GCThreshold && pass.builder.IsLagging(commit) {
+	if !local.IsLeader() && commit <= state.GCThreshold { // A leader with the mark begins the merge now.
 		pass.Merges.ReportBoundaryMark(state)
 	}
 }

@@ -26,6 +26,11 @@ func (directory *Directory) GetWatermarks() watermark.Map {
 	return directory.lowerByRegressions(directory.catalog.GetCluster().GetWatermarkMap())
 }
 
+// GetReachedBase returns the base of the cluster's watermarks without the regressions.
+func (directory *Directory) GetReachedBase() hlc.Timestamp {
+	return directory.catalog.GetCluster().GetWatermarkMap().Base
+}
+
 // getReachedWatermarks is GetWatermarks before any leveling.
 func (directory *Directory) getReachedWatermarks() watermark.Map {
 	return directory.lowerByRegressions(directory.catalog.GetCluster().GetReachedMap())

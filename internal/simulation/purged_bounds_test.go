@@ -250,7 +250,6 @@ func TestSplitBySizeTakesNoKeyOfADeletedRow(t *testing.T) {
 // A leader of release 0.8.0 did not mark a split inside a purge that a merge had divided, but its followers of release 0.9.0 did.
 func TestMarkOfOnlyTheFollowersRemovesABound(t *testing.T) {
 	t.Parallel()
-	expectation := knownbug.ExpectFailure(t, "followers-mark-delays-erasure")
 	for seed := range uint64(8) {
 		scenario := startScenario(t, seed, func(parameters *parameters) {
 			configureAutomaticMerges(parameters)
@@ -265,8 +264,7 @@ func TestMarkOfOnlyTheFollowersRemovesABound(t *testing.T) {
 			}
 		}
 		for scenario.describeErasure(receipt).State != pb.PurgeState_PURGE_STATE_ERASED {
-			assert.Less(expectation, scenario.getTime()-purgeTime, scenario.erasureDeadline)
-			require.Less(t, scenario.getTime()-purgeTime, scenario.erasureDeadline+3*time.Second)
+			require.Less(t, scenario.getTime()-purgeTime, scenario.erasureDeadline)
 			scenario.runBriefly()
 		}
 		scenario.requireKeyErasure(receipt, key, scenario.runBriefly)

@@ -5,11 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // restartWithTrimmedPlans waits until every running node has trimmed its last plan, and makes it use that.
@@ -82,7 +80,6 @@ func TestOldDiskWithAWholePlanKeepsNoBoundAfterItsErasure(t *testing.T) {
 	restored.disk, restored.isRolledBack, scenario.damaged[restored.id] = oldDisk, true, true
 	require.True(t, scenario.waitUntil(func() bool { return !scenario.isErased(receipt) }, 10*time.Second))
 	require.True(t, scenario.waitUntil(func() bool { return scenario.isErased(receipt) }, 2*scenario.erasureDeadline))
-	assert.Zero(knownbug.ExpectFailure(t, "old-disk-keeps-whole-plan"), scenario.countKey(key))
-	require.True(t, scenario.waitUntil(func() bool { return scenario.countKey(key) == 0 }, scenario.erasureDeadline))
+	require.Zero(t, scenario.countKey(key))
 	require.NoError(t, scenario.failure)
 }

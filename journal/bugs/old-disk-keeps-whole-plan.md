@@ -1,11 +1,6 @@
 # An old disk keeps a purged bound in its recovery's plan after `erased`
 
-State: open
-
-- Group: Erasure and access
-- Trigger: After a recovery, a shard's bound is purged and erased, and a node then starts from an earlier copy of its disk
-- Effect: Its file `recovery` keeps that key prefix for about a 200th of `--erasure-deadline` after the receipt is `erased` again
-- Workaround: Start the node with an empty directory instead
+State: fixed
 
 **Found by:** a model tester of [trimmed plans](../trimmed-plans.md), on real processes. Release 0.13.0 keeps that key for ever.
 
@@ -13,6 +8,8 @@ State: open
 
 **Cause:** The trimming waits for the cluster's watermark, which the node's own regression lowers. The round that ends the regression does not wait for the trimming, because the bound is no longer a target of erasure.
 
-**Left to try:** Trim by the watermark that the cluster had reached, and keep the node's regression until then.
+**Fix:** The trimming uses the watermark that the cluster had reached. Once any bound has been erased after a recovery, a regressed node limits each round until it has trimmed its plans.
 
-**Test:** `TestOldDiskWithAWholePlanKeepsNoBoundAfterItsErasure` in `internal/simulation` is expected to fail.
+**Test:** `TestOldDiskWithAWholePlanKeepsNoBoundAfterItsErasure` in `internal/simulation`.
+
+**Cost:** Such a regression also waits for the receipts of every shard.

@@ -52,7 +52,7 @@ func (trimming *planTrimming) needsShards(plan *recovery.Plan) bool {
 			return true
 		}
 	}
-	return options.Directory.GetWatermarks().Base <= start
+	return options.Directory.GetReachedBase() <= start // An old disk has its own plan, and its regression waits for the trimming.
 }
 
 // trimPlan also succeeds if the plan has to stay as it is.
