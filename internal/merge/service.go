@@ -58,6 +58,8 @@ type Options struct {
 	GetWatermarks func() watermark.Map
 	// IsDestroyed reports whether an operator has declared the node's disk destroyed.
 	IsDestroyed func(identity.NodeID) bool
+	// FindPurges is set before the loop runs, or nil.
+	FindPurges PurgeFinder
 	// CheckOffer reports why the policy refuses to merge a source into target.
 	CheckOffer func(target identity.ShardID, offer *mergepb.Offer) *pb.Error
 }

@@ -11,6 +11,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/merge/mergepb"
 	"github.com/wilvane/tidemark/internal/replica"
@@ -34,7 +35,7 @@ func (service *Service) checkSource(leader *replica.Replica, request *mergepb.Le
 	if failure == nil {
 		leader.PauseGC(gcPauseDuration)
 	}
-	return &mergepb.Response{Error: failure}
+	return &mergepb.Response{Error: failure, LogGaps: leader.GetState().LogGaps.ListBounds(keyspan.Span{}, 0, hlc.MaxTimestamp)}
 }
 
 func comparePolicies(source *shard.State, targetPolicy *shardpb.GCPolicy) *pb.Error {

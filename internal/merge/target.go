@@ -65,6 +65,7 @@ type target struct {
 	chunkIndexes []uint64
 	// freezeTime is zero until the shards begin to drain.
 	freezeTime time.Duration
+	gapPurges  gapPurges
 	// waitTime sums the poll intervals since the last progress.
 	waitTime time.Duration
 }
@@ -186,7 +187,7 @@ func (service *Service) handleOffer(leader *replica.Replica, offer *mergepb.Offe
 			if offer.Reason == mergepb.Reason_REASON_CONSOLIDATION {
 				added.maxBytesPerSecond = consolidationBytesPerSecond
 			}
-			added.prepareVoters(source)
+			added.findGapPurges(source, response.LogGaps, func() { added.prepareVoters(source) })
 		case !added.isStopped():
 			added.stopMerge()
 		}
@@ -331,6 +332,7 @@ func (target *target) finishMerge(finish *shardpb.MergeStep) {
 		target.abandonMerge(failure)
 		return
 	}
+	target.gapPurges.addTo(finish, state)
 	target.proposeStep(finish, func() {
 		frozenTime := target.Loop.GetMonotonicTime() - target.freezeTime
 		target.stats.FinishedCount++

@@ -205,6 +205,7 @@ func Start(config Config) (*Node, error) {
 		Loop:            config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store,
 		Coordinator: node.Coordinator, Directory: node.Directory, Routes: node.Routes, Random: config.Random, Logger: config.Logger,
 	})
+	node.Directory.Merges.FindPurges = node.Purges.Receipts.FindGapPurges
 	node.Coordinator.SetShardLoader(load.New(load.Options{
 		HasPredecessor: len(config.Recovery.History) > 0,
 		NodeID:         nodeID, Replicas: loadReplicas{node.Store, node.Store.Inspector},

@@ -72,7 +72,8 @@ func (tracker *purgeTracker) observeMergeStep(step *shardpb.MergeStep, timestamp
 	case shardpb.MergeStep_KIND_FINISH:
 		source, _ := shard.DecodeMetadata(step.SourceMetadata) // The leader has decoded it.
 		tracker.span.End, tracker.undoneIDs = step.Source.GetEnd(), tracker.undoneIDs.AddIDs(source.GetUndonePurgeIds())
-		tracker.logGaps = tracker.logGaps.MergeGaps(source.GetLogGaps()).RemoveSpansThrough(hlc.MaxTimestamp)
+		targetGaps, sourceGaps := shard.AddForeignPurges(tracker.logGaps, source.GetLogGaps(), step)
+		tracker.logGaps = targetGaps.MergeGaps(sourceGaps).RemoveSpansThrough(hlc.MaxTimestamp)
 	default:
 	}
 }

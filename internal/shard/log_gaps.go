@@ -44,7 +44,7 @@ func (gaps LogGaps) ResolvePurge(idSuffix string) LogGaps {
 			insertion, _ := slices.BinarySearch(gap.ResolvedPurges, idSuffix)
 			gaps = slices.Clone(gaps)
 			gaps[index] = &shardpb.LogGap{
-				StartTimestamp: gap.StartTimestamp, EndTimestamp: gap.EndTimestamp, Span: gap.Span,
+				StartTimestamp: gap.StartTimestamp, EndTimestamp: gap.EndTimestamp, Span: gap.Span, ForeignPurgeIds: gap.ForeignPurgeIds,
 				UnresolvedPurges: slices.Delete(slices.Clone(gap.UnresolvedPurges), position, position+1),
 				ResolvedPurges:   slices.Insert(slices.Clone(gap.ResolvedPurges), insertion, idSuffix),
 			}
@@ -61,7 +61,8 @@ func (gaps LogGaps) RemoveGapsThrough(timestamp hlc.Timestamp) LogGaps {
 // MayLackPurge reports whether the shard may have lost its part of the purge with idSuffix and commitTimestamp.
 func (gaps LogGaps) MayLackPurge(idSuffix string, commitTimestamp uint64) bool {
 	return slices.ContainsFunc(gaps, func(gap *shardpb.LogGap) bool {
-		return slices.Contains(gap.UnresolvedPurges, idSuffix) || gap.ContainsTimestamp(commitTimestamp) && !slices.Contains(gap.ResolvedPurges, idSuffix)
+		return slices.Contains(gap.UnresolvedPurges, idSuffix) ||
+			gap.ContainsTimestamp(commitTimestamp) && !slices.Contains(gap.ResolvedPurges, idSuffix) && !isForeignPurge(gap, idSuffix, commitTimestamp)
 	})
 }
 

@@ -124,7 +124,7 @@ func (machine *Machine) applyMergeStep(step *shardpb.MergeStep, timestamp hlc.Ti
 		err = machine.tree.AddCopy(chunk)
 	case shardpb.MergeStep_KIND_FINISH:
 		next.Merge.Phase = MergeFinished
-		err = errors.Join(machine.tree.AddCopy(chunk), machine.addSourceMetadata(&next, step.SourceMetadata))
+		err = errors.Join(machine.tree.AddCopy(chunk), machine.addSourceMetadata(&next, step))
 	case shardpb.MergeStep_KIND_CANCEL: // A full disk causes this step, so it must need no space.
 		next.Merge.Phase = MergeCancelled
 		machine.tree.LimitSpan(next.GetStoredSpan())

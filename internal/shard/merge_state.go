@@ -82,14 +82,15 @@ func ReadFrozenState(metadata []byte) (*State, *shardpb.Metadata, error) {
 }
 
 // addSourceMetadata adds the state of a frozen source to merged and to the machine's results.
-func (machine *Machine) addSourceMetadata(merged *State, metadata []byte) error {
-	source, decoded, err := ReadFrozenState(metadata)
+func (machine *Machine) addSourceMetadata(merged *State, finish *shardpb.MergeStep) error {
+	source, decoded, err := ReadFrozenState(finish.SourceMetadata)
 	if err != nil {
 		return err
 	}
 	if source.HasUnresolvedWrites() || len(source.Receipts)+len(source.PendingSplits) > 0 {
 		return fmt.Errorf("shard %d is the source of a merge, but has an unresolved write, a receipt or a pending split", source.Descriptor.Id)
 	}
+	merged.LogGaps, source.LogGaps = AddForeignPurges(merged.LogGaps, source.LogGaps, finish)
 	merged.addSourceState(source)
 	machine.results.addSourceResults(decoded)
 	machine.results.clearValueHashes(merged.GCThreshold)

@@ -13,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/node"
+	"github.com/wilvane/tidemark/internal/shard"
 )
 
 func configureSevenMachinesWithLongHistory(parameters *parameters) {
@@ -84,13 +85,25 @@ func TestLogGapKeepsNoDeletedBound(t *testing.T) {
 
 func TestRecoveryKeepsAPurgeFromTheLogGapOfAMergedNeighbor(t *testing.T) {
 	t.Parallel()
+	require.NotEqual(t, pb.PurgeState_PURGE_STATE_GIVEN_UP, recoverAfterIdleMerge(t, false))
+	assert.NotEqual(knownbug.ExpectFailure(t, "idle-merge-gives-up-purges"), pb.PurgeState_PURGE_STATE_GIVEN_UP, recoverAfterIdleMerge(t, true))
+}
+
+// recoverAfterIdleMerge returns the state of an intact purge. With lacksReceipts, the merge gets no answer about it.
+func recoverAfterIdleMerge(t *testing.T, lacksReceipts bool) pb.PurgeState {
 	source := startConfiguredBackupCluster(t, configureSevenMachinesWithLongHistory)
 	source.putKeys(1, 6)
 	key := source.splitAtNewRow()
 	source.runFor(2 * time.Second)
 	purge := source.commitWrite(source.makePurge("intact", 1))
 	source.restartOnDisks(func() {})
-	require.Nil(t, source.tryMerge())
+	for _, holder := range source.machines {
+		if lacksReceipts {
+			holder.node.Directory.Merges.FindPurges = func(keyspan.Span, shard.LogGaps, int, func([]*pb.Purge, *pb.Error)) {}
+		}
+	}
+	source.offerMergeOf(source.listDataShards()[1])
+	require.True(t, source.waitUntil(func() bool { return len(source.listDataShards()) == 1 }, 5*time.Second))
 	source.runFor(time.Second)
 	source.restartOnDisks(func() {})
 	source.recoverAmong(source.listRunning())
@@ -102,8 +115,7 @@ func TestRecoveryKeepsAPurgeFromTheLogGapOfAMergedNeighbor(t *testing.T) {
 			require.NotContains(t, string(encoded), string(key))
 		}
 	}
-	assert.NotEqual(knownbug.ExpectFailure(t, "idle-merge-gives-up-purges"),
-		pb.PurgeState_PURGE_STATE_GIVEN_UP, source.getPurgeState(source.machines[0], purge.Id))
+	return source.getPurgeState(source.machines[0], purge.Id)
 }
 
 func TestRecoveryReturnsNoExpiredReceiptAfterAHeldLogGap(t *testing.T) {
@@ -161,4 +173,41 @@ func TestMergedShardContinuesNoChangeFilesOfItsLostWrites(t *testing.T) {
 	source.runFor(30 * time.Second)
 	require.False(t, source.hasRow(source.machines[0], 7))
 	source.requireRestorableRows()
+}
+
+func TestMergeKeepsInDoubtEachPurgeWithAKeyOfTheShardOnOldDisks(t *testing.T) {
+	t.Parallel()
+	for rolledBackIndex, keys := range []struct{ lost, intact int }{{1, 6}, {6, 1}} {
+		source := startConfiguredBackupCluster(t, configureSevenMachinesWithLongHistory)
+		source.splitAt(4)
+		shards := source.listDataShards()
+		rolledBackID := shards[rolledBackIndex].GetShardID()
+		source.assignVoters(identity.DirectoryShardID, 0, 1, 2)
+		source.assignVoters(shards[1-rolledBackIndex].GetShardID(), 0, 1, 2)
+		source.assignVoters(rolledBackID, 3, 4, 5)
+		source.putKeys(1, 2, 6, 7)
+		source.runFor(time.Second)
+		oldDisks := copyDisks(source.machines[3:6])
+		lost := source.commitWrite(source.makePurge("lost", keys.lost))
+		halfLost := source.commitWrite(source.makePurge("half lost", 2, 7))
+		intact := source.commitWrite(source.makePurge("intact", keys.intact))
+		source.runFor(time.Second)
+		source.restartOnDisks(func() {
+			for index, disk := range oldDisks {
+				source.machines[3+index].disk, source.machines[3+index].isRolledBack = disk, true
+			}
+			clear(source.observed.descriptors)
+			source.replication = replicationModel{resetCount: source.replication.resetCount + 1}
+		})
+		source.putKeys(3, 8)
+		source.assignVoters(rolledBackID, 0, 1, 2)
+		require.Nil(t, source.tryMerge())
+		source.runFor(time.Second)
+		source.recoverAmong(source.listRunning())
+		source.runFor(10 * time.Second)
+		require.True(t, source.hasRow(source.machines[0], keys.lost))
+		for purge, isGivenUp := range map[*pb.Purge]bool{lost: true, halfLost: true, intact: false} {
+			require.Equal(t, isGivenUp, source.getPurgeState(source.machines[0], purge.Id) == pb.PurgeState_PURGE_STATE_GIVEN_UP, "%v", purge)
+		}
+	}
 }

@@ -102,6 +102,9 @@ var GatedFields = map[string]Gate{
 	"tidemark.directory.v1.CacheFile.horizon": RouteTree,
 
 	"tidemark.directory.v1.ClusterRecord.leveled_spans": StoredReceiptStates,
+	"tidemark.shard.v1.LogGap.foreign_purge_ids":        ForeignPurges,
+	"tidemark.shard.v1.MergeStep.source_purge_ids":      ForeignPurges,
+	"tidemark.shard.v1.MergeStep.target_purge_ids":      ForeignPurges,
 	"tidemark.v1.Hold.undo_id":                          UndoJobs,
 	"tidemark.recovery.v1.Plan.trimmed":                 TrimmedPlans,
 

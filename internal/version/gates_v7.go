@@ -32,6 +32,8 @@ const (
 	StoredReceiptStates Gate = 7
 	// SubstituteWriters lets a follower write the backup files of a leader that cannot, which then keeps its leaderships.
 	SubstituteWriters Gate = 7
+	// ForeignPurges lets a merge record the purges that the log gaps of one of its shards cannot have lost.
+	ForeignPurges Gate = 7
 	// TrimmedPlans lets a node replace the shards in a recovery's plan by the IDs of the given-up purges.
 	TrimmedPlans Gate = 7
 )

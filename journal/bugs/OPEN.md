@@ -25,8 +25,7 @@ The groups are ordered worst first. Each bug's link gives the cause and a test t
 | A node starts with a damaged log segment after a reboot, or restarts again before the repair | Every erased purge is `committed` until the repair, and is then dated late | Keep the first `erased_timestamp` as evidence | [partly fixed](damaged-log-reverts-receipts.md) |
 | A person is erased by the manual's script, and then `import --undo` or a restore undoes a purge that had left `--history` before that | His rows in that span return | After such an undo, repeat the script under a new batch name | [partly fixed](erased-person-returns-with-undo.md) |
 | All machines are off until shortly before a deadline, or one of two nodes has a wrong clock | Erasure is late by up to an hour, or by the clock's error | Leave a margin in `--erasure-deadline` | [partly fixed](erasure-late-after-outage.md) |
-| A leader of release 0.8.0 split a shard inside a purge, and only its newer followers marked the bound | The purge can be erased about a tenth later than `--erasure-deadline` | Leave a margin in `--erasure-deadline` | [open](followers-mark-delays-erasure.md) |
-| After a power loss, a shard merges with one that was idle or down, and `recover` follows before that time is erased | Its intact purges of that time are `given_up` | Repeat those purges. | [open](idle-merge-gives-up-purges.md) |
+| After a power loss, a shard merges with one that was idle or down, the merge cannot record the receipts of that time, and `recover` follows before that time is erased | Its intact purges of that time are `given_up` | Repeat those purges. | [partly fixed](idle-merge-gives-up-purges.md) |
 | A snapshot, as for a corrupt replica, outlasts `--erasure-deadline`, or a shard has no leader because three nodes lack its manifest | Receipts of other shards wait for the snapshot. Their purged rows also stay in the logs of those nodes, if the shard has a large log or no leader | Raise `--snapshot-rate` or the deadline; put the files back, or recover the shard | [partly fixed](kept-log-delays-erasure.md) |
 | A retention policy removes the rows from which a shard's bound was taken | The policy's receipts keep that key prefix until they expire | Keep personal data out of keys, or shorten the retention of receipts. | [open](known-bound-in-policy-receipt.md) |
 | A recovery from damaged or old disks, if neither a backup ledger nor a member's disk has a recent revocation | The revoked user has access again | Attach a repository. Check `role list` at once after `recover`. | [partly fixed](known-recovery-loses-hold-and-revocation.md) |
@@ -36,7 +35,6 @@ The groups are ordered worst first. Each bug's link gives the cause and a test t
 | `recover` has left a shard unavailable, and a node lacks its table or manifest, or its last replica has a write across shards, a seal, a hold or a merge | Purges of other shards do not become `erased` | Empty the node that the receipt names and declare it destroyed (untested), or export into a new cluster | [partly fixed](lost-shard-replica-blocks-erasure.md) |
 | One purge covers a thousand shard bounds, or a hundred on slow disks, with an `--erasure-deadline` of under a minute | It is erased after its deadline; the receipt says so | Allow for one merge per bound in the deadline. The default of 24 hours does. | [partly fixed](many-bounds-miss-deadline.md) |
 | The repository fails, a shard is down until shortly before a purge's deadline, and it then splits or its nodes restart | That purge is erased up to a minute late | Leave a minute's margin in `--erasure-deadline` | [open](new-replica-repeats-backup-wait.md) |
-| After a recovery, a shard's bound is purged and erased, and a node then starts from an earlier copy of its disk | Its file `recovery` keeps that key prefix for about a 200th of `--erasure-deadline` after the receipt is `erased` again | Start the node with an empty directory instead | [open](old-disk-keeps-whole-plan.md) |
 | All machines are off together | Earlier rows under a policy, and backup files, expire later by the outage's length; only rows raise an alert | Remove due rows with `delete-range --written-before`. | [unfixable](outage-delays-retention.md) |
 | A row is purged while a scheduled base of its shard is in progress, or it starts a shard whose base is older than the previous shard's; or one shard's base takes longer than `--every` | The repository can keep its key, without the value, beyond `--keep`: by up to `--every` in the first two cases, and indefinitely in the third | Keep personal data out of keys. For the third case, choose `--every` well above the time to read one shard at `--backup-rate`. | [partly fixed](purged-bound-outlives-keep.md) |
 | A recovery leaves a shard lost, or its plan cannot be trimmed for a rarer reason, and the row from which a shard's bound was taken is deleted later | Each node's file `recovery` keeps that key prefix | Export and import into a new cluster. | [partly fixed](recovery-plan-keeps-bound.md) |
@@ -58,7 +56,6 @@ The groups are ordered worst first. Each bug's link gives the cause and a test t
 | All nodes lose power, and return with one link cut | A shard whose newest log is at an end of that link elects no leader | Repair the link | [open](cut-link-blocks-election-after-power-loss.md) |
 | `upgrade finalize` fails after some nodes have stored the version | Those cannot return to the earlier release | Repair the cause, and finalize again | [open](failed-finalization-blocks-rollback.md) |
 | About 1,000 forwarded reads of 4 MiB rows start at once, on a shard whose recent results were small | A node of 256 MiB can exceed that | Read fewer at once | [partly fixed](forwarded-read-memory.md) |
-| A follower's disk is full while its shard logs over a thousand purges whose receipts the directory does not collect, and the node then restarts hundreds of times | Each start keeps 1 KiB of log, until one fails with "no space left on device" | Free space on the disk | [open](full-follower-cannot-checkpoint-receipts.md) |
 | Thousands of HTTP connections or unfinished handshakes stay open | No budget bounds their memory | Restrict access to the port, or lower the limit of open files | [open](http-connections-uncharged.md) |
 | Several batches across shards, each of about 100,000 keys or more, are unfinished at once | Replicas can exceed `--memory` | Write smaller batches, or one at a time | [partly fixed](known-batch-memory.md) |
 | A shard loses its quorum during a write that also covers another | Latest reads of those keys wait on the healthy shard | Read at an earlier timestamp | [unfixable](known-blocked-reads.md) |

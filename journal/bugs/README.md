@@ -181,7 +181,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [Five new voters became four if the directory's leader was lost at once](five-voters-shrink-early.md) | fixed |
 | [Five voters became four after an address was reused](five-voters-shrink.md) | fixed |
 | [A follower's report marks a kept bound again, and stalls erasure](follower-marks-kept-bound-again.md) | fixed |
-| [A purged bound that only the followers have marked is erased late](followers-mark-delays-erasure.md) | open |
+| [A purged bound that only the followers have marked is erased late](followers-mark-delays-erasure.md) | fixed |
 | [A node exits if another program fills its disk](foreign-full-disk-exit.md) | fixed |
 | [A repaired or restored node forgot its removed replicas](forgotten-replica-removal.md) | fixed |
 | [The simulation expected a former sole voter to start on an old disk by itself](former-sole-voter-restored.md) | fixed |
@@ -195,7 +195,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [One node below its disk reserve keeps a purged shard bound on every node](full-disk-keeps-purged-bound.md) | fixed |
 | [A node could not start if its manifest was larger than its free space](full-disk-manifest-restart.md) | fixed |
 | [Point deletes on a full disk make followers exit, and they cannot start again](full-disk-node-exit.md) | fixed |
-| [A full follower with many receipts loses space with each restart](full-follower-cannot-checkpoint-receipts.md) | open |
+| [A full follower with many receipts loses space with each restart](full-follower-cannot-checkpoint-receipts.md) | fixed |
 | [A nearly full leader keeps its shards and blocks latest scans that another leader could serve](full-leader-blocks-scans.md) | fixed |
 | [A full leader spends the space for its next start, and then cannot start](full-leader-cannot-restart.md) | fixed |
 | [A successor whose repository refuses writes serves only the user admin](full-repository-locks-out-users.md) | fixed |
@@ -240,7 +240,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [Detaching does not free a cluster from a hung mount](hung-mount-survives-detach.md) | fixed |
 | [A leader whose tables device hangs keeps its shard, and gets fail](hung-tables-reads.md) | fixed |
 | [An export of an idle span was misdated](idle-export-timestamp.md) | fixed |
-| [A recovery gives up intact purges after a power loss and a merge with an idle shard](idle-merge-gives-up-purges.md) | open |
+| [A recovery gives up intact purges after a power loss and a merge with an idle shard](idle-merge-gives-up-purges.md) | partly fixed |
 | [The recipe for a consistent export could read the past](idle-read-timestamp.md) | fixed |
 | [A Rejoin that a Current replica applied was not stored on an idle shard](idle-rejoin-unstored.md) | fixed |
 | [With round trips of 20 ms, a paused leader made purges of idle shards time out](idle-shard-cutoff-timeout.md) | fixed |
@@ -448,7 +448,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [Three restored disks went unnoticed](old-backup-undetected.md) | outside the fault model |
 | [With an old client, a named purge with an unknown outcome loses its cutoff](old-client-loses-cutoff.md) | fixed |
 | [A cluster of release 0.9.0 ignored `--apply-undone`](old-cluster-ignores-apply-undone.md) | fixed |
-| [An old disk keeps a purged bound in its recovery's plan after `erased`](old-disk-keeps-whole-plan.md) | open |
+| [An old disk keeps a purged bound in its recovery's plan after `erased`](old-disk-keeps-whole-plan.md) | fixed |
 | [A recovery returned expired receipts and their names, if a hold had kept an old gap](old-gap-returns-expired-receipt.md) | fixed |
 | [The old limits of purges applied after a crash](old-limits-after-crash.md) | fixed |
 | [The name of a purge of release 0.1.0 keeps a hash of erased values](old-name-keeps-value-hash.md) | fixed |

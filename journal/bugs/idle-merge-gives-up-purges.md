@@ -1,9 +1,9 @@
 # A recovery gives up intact purges after a power loss and a merge with an idle shard
 
-State: open
+State: partly fixed
 
 - Group: Erasure and access
-- Trigger: After a power loss, a shard merges with one that was idle or down, and `recover` follows before that time is erased
+- Trigger: After a power loss, a shard merges with one that was idle or down, the merge cannot record the receipts of that time, and `recover` follows before that time is erased
 - Effect: Its intact purges of that time are `given_up`
 - Workaround: Repeat those purges.
 
@@ -14,7 +14,7 @@ The nine purges since the neighbor's last entry were `given_up`, although their 
 
 **Cause:** A gap starts at the end of its shard's log. In a plan it has no keys, so it applies to all keys of the merged shard.
 
-**Fix:** None was built. These were rejected by argument:
+**Rejected by argument:**
 
 - The former bound in the plan. A [plan is never erased](recovery-plan-keeps-bound.md), so a later purge of that key would be reported as `erased` while every node has it.
 - A later start, from the newest timestamp on the winner's disk. The voters' copies can be of different times, and the winner may have lagged, so a lost purge could count as kept.
@@ -23,8 +23,12 @@ The nine purges since the neighbor's last entry were `given_up`, although their 
   and for all of a legal hold. The merge that removes a purged bound could not wait at all, because that erasure waits for it.
 - Dropping the gap if the directory has no receipt in it for the shard's keys. The directory may be on old disks too, and a lost purge would then count as kept.
 
-Left to try: keep the gap's span in the plan, which [is now trimmed](../trimmed-plans.md#what-is-left). Or let the merge list the receipts in the gap that miss its keys, as `resolved_purges`.
+**Fix:** From cluster version 7, the merge reads the receipts of the gaps' times. Its last step names the purges that have keys of only one shard, and the other shard's gaps record them as foreign.
+That needs no key, and no trust in the directory: a receipt that is missing leaves its purge in doubt, and one that exists says which keys its purge has.
 
-**Test:** `TestRecoveryKeepsAPurgeFromTheLogGapOfAMergedNeighbor` in `internal/simulation`, which is expected to fail. It also asserts that the plan lacks the bound.
+**What is left:** A purge is still given up if the merge could not read its receipt within 2 s, beyond 4,096 such purges in a shard, or if the merge preceded cluster version 7.
 
-**Cost:** None.
+**Tests:** `TestRecoveryKeepsAPurgeFromTheLogGapOfAMergedNeighbor` and `TestMergeKeepsInDoubtEachPurgeWithAKeyOfTheShardOnOldDisks` in `internal/simulation`.
+The first is expected to fail with receipts that do not answer.
+
+**Cost:** A merge of shards with gaps scans the index of their receipts once, and stores 27 bytes for each such purge until the gap is erased.

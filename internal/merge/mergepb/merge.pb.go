@@ -596,8 +596,10 @@ type Response struct {
 	// The receiver's route of the request's key.
 	Route *tidemarkpb.Route `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
 	// For read: a COPY step or, if nothing remains of a frozen source, a FINISH step, and the position after it.
-	Step          *shardpb.MergeStep `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
-	Cursor        *Cursor            `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Step   *shardpb.MergeStep `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
+	Cursor *Cursor            `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// For check_source: the source's log gaps, with only their timestamps.
+	LogGaps       []*shardpb.LogGap `protobuf:"bytes,180,rep,name=log_gaps,json=logGaps,proto3" json:"log_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +662,13 @@ func (x *Response) GetCursor() *Cursor {
 	return nil
 }
 
+func (x *Response) GetLogGaps() []*shardpb.LogGap {
+	if x != nil {
+		return x.LogGaps
+	}
+	return nil
+}
+
 var File_internal_merge_mergepb_merge_proto protoreflect.FileDescriptor
 
 const file_internal_merge_mergepb_merge_proto_rawDesc = "" +
@@ -709,12 +718,13 @@ const file_internal_merge_mergepb_merge_proto_rawDesc = "" +
 	"\x11prepare_target_id\x18\x01 \x01(\x04R\x0fprepareTargetId\x12*\n" +
 	"\x06merged\x18\x02 \x01(\v2\x12.tidemark.v1.RouteR\x06merged\x12E\n" +
 	"\x0freplaced_source\x18\x03 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x0ereplacedSource\x12&\n" +
-	"\x0frelayed_node_id\x18\x04 \x01(\rR\rrelayedNodeId\"\xc3\x01\n" +
+	"\x0frelayed_node_id\x18\x04 \x01(\rR\rrelayedNodeId\"\xfa\x01\n" +
 	"\bResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12(\n" +
 	"\x05route\x18\x02 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x120\n" +
 	"\x04step\x18\x03 \x01(\v2\x1c.tidemark.shard.v1.MergeStepR\x04step\x121\n" +
-	"\x06cursor\x18\x04 \x01(\v2\x19.tidemark.merge.v1.CursorR\x06cursor*{\n" +
+	"\x06cursor\x18\x04 \x01(\v2\x19.tidemark.merge.v1.CursorR\x06cursor\x125\n" +
+	"\blog_gaps\x18\xb4\x01 \x03(\v2\x19.tidemark.shard.v1.LogGapR\alogGaps*{\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_COMMAND\x10\x01\x12\x0f\n" +
@@ -751,6 +761,7 @@ var file_internal_merge_mergepb_merge_proto_goTypes = []any{
 	(*tidemarkpb.ShardDescriptor)(nil), // 11: tidemark.v1.ShardDescriptor
 	(*tidemarkpb.Error)(nil),           // 12: tidemark.v1.Error
 	(*shardpb.MergeStep)(nil),          // 13: tidemark.shard.v1.MergeStep
+	(*shardpb.LogGap)(nil),             // 14: tidemark.shard.v1.LogGap
 }
 var file_internal_merge_mergepb_merge_proto_depIdxs = []int32{
 	3,  // 0: tidemark.merge.v1.LeaderRequest.offer:type_name -> tidemark.merge.v1.Offer
@@ -767,11 +778,12 @@ var file_internal_merge_mergepb_merge_proto_depIdxs = []int32{
 	10, // 11: tidemark.merge.v1.Response.route:type_name -> tidemark.v1.Route
 	13, // 12: tidemark.merge.v1.Response.step:type_name -> tidemark.shard.v1.MergeStep
 	5,  // 13: tidemark.merge.v1.Response.cursor:type_name -> tidemark.merge.v1.Cursor
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 14: tidemark.merge.v1.Response.log_gaps:type_name -> tidemark.shard.v1.LogGap
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_merge_mergepb_merge_proto_init() }
