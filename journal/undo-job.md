@@ -55,6 +55,12 @@ The design has no violation, and a marked job can always finish. The model has n
 Every fifth ordinary seed commits jobs with one call, as a command that is then lost. The checker expects the rows that the purge's acknowledged write removed from a client's scan.
 The run fails unless a committed job finishes. Undos of policies and from a repository run only in scripted scenarios.
 
+## On real processes
+
+Five nodes on a shared, overloaded 32-core machine, 800,000 rows of 100 bytes in eight shards, three alternating rounds of `purge undo`: 1.67 to 1.70 s with 0.13.0, and 1.78 to 2.25 s with the job.
+By reading, the leader notices a job up to 250 ms late, and each shard's scan and load alternate instead of overlapping. All rows pass through the directory's leader, which was not measured under other load.
+With the command and all five nodes killed during the copy, every row returned after the restart, in one run.
+
 ## Interactions
 
 | With | Effect, or test in `internal/simulation` or `internal/cli` |

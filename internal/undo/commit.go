@@ -1,7 +1,6 @@
 package undo
 
 import (
-	"errors"
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -42,24 +41,20 @@ func (task task) prepareJob(user string, request *pb.UndoRequest) (*pb.Undo, err
 
 // commitJob returns a refusal only once no attempt can commit any more.
 func (task task) commitJob(user string, request *pb.UndoRequest) (*pb.Undo, error) {
-	for {
-		fence, err := coroutine.AwaitResult(task.Coroutine, task.Access.FenceSystemWrite)
-		if err != nil {
-			return nil, err
-		}
-		job, err := task.readOwnJob(request.Id, user)
-		if err == nil && job.isPrepared() {
-			job, err = task.attemptCommit(user, request, fence)
-		}
-		if err == nil && job.Undo.State == pb.UndoState_UNDO_STATE_STOPPING_POLICIES {
-			if err = task.stopPolicies(job); isRefusal(err) {
-				job.Undo.State, job.Undo.Failure, err = pb.UndoState_UNDO_STATE_STOPPING_POLICIES, convertError(err), nil
-			}
-		}
-		if !errors.Is(err, errJobChanged) {
-			return job.Undo, err
+	fence, err := coroutine.AwaitResult(task.Coroutine, task.Access.FenceSystemWrite)
+	if err != nil {
+		return nil, err
+	}
+	job, err := task.readOwnJob(request.Id, user)
+	if err == nil && job.isPrepared() {
+		job, err = task.attemptCommit(user, request, fence)
+	}
+	if err == nil && job.Undo.State == pb.UndoState_UNDO_STATE_STOPPING_POLICIES {
+		if err = task.stopPolicies(job); isRefusal(err) {
+			job.Undo.State, job.Undo.Failure, err = pb.UndoState_UNDO_STATE_STOPPING_POLICIES, convertError(err), nil
 		}
 	}
+	return job.Undo, err
 }
 
 // attemptCommit takes the fence of revocations that preceded the read of the absent row.

@@ -25,6 +25,17 @@ const (
 // errJobChanged means that a precondition of a job's write has failed. The caller starts again from the stored job.
 var errJobChanged = errors.New("the undo's state or the roles have changed")
 
+// repeatWhileChanged repeats attempt after errJobChanged, but leaves a lasting conflict to the client's backoff and timeout.
+func repeatWhileChanged(attempt func() (*pb.Undo, error)) (undo *pb.Undo, err error) {
+	const maxAttemptCount = 4
+	for range maxAttemptCount {
+		if undo, err = attempt(); !errors.Is(err, errJobChanged) {
+			break
+		}
+	}
+	return undo, err
+}
+
 // storedJob is a version of a job's row.
 type storedJob struct {
 	*undopb.Job
@@ -61,6 +72,9 @@ func (task task) readJob(id, user string) (*storedJob, error) {
 
 // writeJob atomically replaces the version of job that was read, and marks markedIDs. After an error, job must be read again.
 func (task task) writeJob(job *storedJob, markedIDs []string, preconditions ...*pb.Precondition) error {
+	if job.waitsForClientRows() { // The client may never end the job, whose row then outlasts its holds.
+		job.Job = &undopb.Job{Undo: job.Undo, Request: &pb.UndoRequest{ClientRows: new(pb.ClientRows)}}
+	}
 	key, write := []byte(jobPrefix+job.Undo.Id), receipt.NewMarkWrite(markedIDs, nil)
 	write.Mutations = append(write.Mutations, &pb.Mutation{Key: key, Value: shardpb.MustMarshal(job.Job)})
 	write.Preconditions = append(preconditions, &pb.Precondition{Key: key, IfTimestamp: job.timestamp, IfAbsent: job.isPrepared()})

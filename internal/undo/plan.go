@@ -228,14 +228,17 @@ func (plan *plan) clipSpans(spans []keyspan.Span) (clipped []keyspan.Span) {
 	if plan.request.Repository != nil {
 		bounds = []*pb.Span{plan.request.Repository.Span}
 	}
-	for _, bound := range bounds {
-		for _, span := range spans {
-			if span.Overlaps(bound.GetKeySpan()) {
-				clipped = append(clipped, span.Intersect(bound.GetKeySpan()))
-			}
+	for left, right := keyspan.Merge(spans), keyspan.Merge(pb.ConvertSpans(bounds)); len(left) > 0 && len(right) > 0; {
+		if left[0].Overlaps(right[0]) {
+			clipped = append(clipped, left[0].Intersect(right[0]))
+		}
+		if !left[0].IsUnbounded() && right[0].EndsAfter(left[0].End) {
+			left = left[1:]
+		} else {
+			right = right[1:]
 		}
 	}
-	return keyspan.Merge(clipped)
+	return clipped
 }
 
 // findPolicies records the named policies that are current. It fails if another one would remove the rows again.
@@ -293,8 +296,11 @@ func (plan *plan) checkMarks() error {
 	} else if err := plan.prepareMarks(plan.purges); err != nil {
 		return err
 	}
-	for _, purge := range plan.purges {
-		if count := len(listExemptIDs(purge, plan.purges, plan.job.Undo.OtherUndoneIds)); count > pb.MaxUndonePurgeCount && plan.usesHistory() {
+	otherIDs := plan.job.Undo.OtherUndoneIds
+	for index, purge := range plan.purges {
+		if !plan.usesHistory() || len(plan.purges)-index+len(otherIDs) <= pb.MaxUndonePurgeCount {
+			break
+		} else if count := len(listExemptIDs(purge, plan.purges, otherIDs)); count > pb.MaxUndonePurgeCount {
 			return pb.NewInvalidError("the rows of purge %s need %d undone purges, above the limit of %d; export them with --at %d, "+
 				"and import parts of their span with --undo", purge.Id, count, pb.MaxUndonePurgeCount, getAsOf(purge))
 		}

@@ -1,7 +1,6 @@
 package undo
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -46,9 +45,7 @@ func (runner *runner) isResponsible() bool {
 func (runner *runner) runJob() {
 	for runner.isResponsible() {
 		err := runner.advanceJob()
-		if !errors.Is(err, errJobChanged) {
-			runner.recordFailure(err)
-		}
+		runner.recordFailure(err)
 		runner.delay = getRetryDelay(runner.delay, err)
 		runner.Sleep(runner.delay)
 	}

@@ -8,7 +8,6 @@
 package undo
 
 import (
-	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -89,11 +88,13 @@ func serveCall[Result any](service *Service, refusal *pb.Error, done func(Result
 		return
 	}
 	service.startTask(func(task task) {
-		result, err := none, task.checkClusterVersion()
-		if err == nil {
-			result, err = body(task)
+		if err := task.checkClusterVersion(); err != nil {
+			done(none, convertError(err))
+		} else if result, err := body(task); err != nil { // The result may have a state that was not stored.
+			done(none, convertError(err))
+		} else {
+			done(result, nil)
 		}
-		done(result, convertError(err))
 	})
 }
 
@@ -124,7 +125,9 @@ func (service *Service) Prepare(user string, request *pb.UndoRequest, done func(
 
 // Commit serves CommitUndo.
 func (service *Service) Commit(user string, request *pb.UndoRequest, done func(*pb.Undo, *pb.Error)) {
-	serveCall(service, request.Validate(), done, func(task task) (*pb.Undo, error) { return task.commitJob(user, request) })
+	serveCall(service, request.Validate(), done, func(task task) (*pb.Undo, error) {
+		return repeatWhileChanged(func() (*pb.Undo, error) { return task.commitJob(user, request) })
+	})
 }
 
 // Get serves GetUndo. Its result is nil if user sees no such job.
@@ -152,26 +155,26 @@ func (service *Service) List(user string, done func([]*pb.Undo, *pb.Error)) {
 // End serves EndUndo. Its result is nil if user sees no such job.
 func (service *Service) End(user, id string, done func(*pb.Undo, *pb.Error)) {
 	serveCall(service, pb.ValidateUndoID(id), done, func(task task) (*pb.Undo, error) {
-		for {
-			fence, err := coroutine.AwaitResult(task.Coroutine, task.Access.FenceSystemWrite)
-			if err != nil {
-				return nil, err
-			}
-			job, err := task.findJob(user, id)
-			if job == nil {
-				return nil, err
-			} else if job.Undo.Principal != user && !task.hasLevel(user, security.LevelAdmin) {
-				return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "user %q is no administrator, and did not create undo %s", user, id)
-			}
-			state := pb.UndoState_UNDO_STATE_CANCELLED
-			if job.waitsForClientRows() {
-				state = pb.UndoState_UNDO_STATE_DONE
-			}
-			if err := task.endJob(job, state, fence); !errors.Is(err, errJobChanged) {
-				return job.Undo, err
-			}
-		}
+		return repeatWhileChanged(func() (*pb.Undo, error) { return task.endJobOfUser(user, id) })
 	})
+}
+
+func (task task) endJobOfUser(user, id string) (*pb.Undo, error) {
+	fence, err := coroutine.AwaitResult(task.Coroutine, task.Access.FenceSystemWrite)
+	if err != nil {
+		return nil, err
+	}
+	job, err := task.findJob(user, id)
+	if job == nil {
+		return nil, err
+	} else if job.Undo.Principal != user && !task.hasLevel(user, security.LevelAdmin) {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "user %q is no administrator, and did not create undo %s", user, id)
+	}
+	state := pb.UndoState_UNDO_STATE_CANCELLED
+	if job.waitsForClientRows() {
+		state = pb.UndoState_UNDO_STATE_DONE
+	}
+	return job.Undo, task.endJob(job, state, fence)
 }
 
 func (service *Service) hasLevel(user string, level security.Level) bool {

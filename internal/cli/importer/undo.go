@@ -100,7 +100,7 @@ func (undo *Undo) CheckMarks(ctx context.Context) (otherIDs []string, _ error) {
 	if !undo.importer.HasUndoJobs() {
 		return undo.checkLegacyMarks(ctx)
 	}
-	checked, err := undo.importer.Cluster.CheckUndo(ctx, undo.Target.newRequest())
+	checked, err := undo.importer.callUndo(ctx, undo.importer.Cluster.CheckUndo, undo.Target.newRequest())
 	return checked.GetOtherUndoneIds(), err
 }
 

@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	minPollInterval, maxPollInterval = 20 * time.Millisecond, 500 * time.Millisecond
+	minPollInterval, maxPollInterval = 20 * time.Millisecond, 100 * time.Millisecond
+	// timeoutPerPurge is for the reads of a receipt and of the marks that overlap it.
+	timeoutPerPurge = 200 * time.Millisecond
 	// endTimeout limits the cancellation of a job after its command has failed. The job's own timeout ends it otherwise.
 	endTimeout  = 5 * time.Second
 	rerunAdvice = "repeat the command to finish the undo"
@@ -91,7 +93,7 @@ func isRefusal(err error) bool {
 
 func (importer *Importer) callUndo(ctx context.Context, method func(context.Context, *pb.UndoRequest) (*pb.Undo, error), request *pb.UndoRequest,
 ) (*pb.Undo, error) {
-	ctx, cancel := context.WithTimeout(ctx, importer.CallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, importer.CallTimeout+time.Duration(len(request.PurgeIds))*timeoutPerPurge)
 	defer cancel()
 	return method(ctx, request)
 }
