@@ -63,6 +63,8 @@ type Harness struct {
 	stopTimeline  func()
 	// hasShortHistory is set if the cluster collects old versions during the run.
 	hasShortHistory bool
+	// needsSaturation is set by a scenario whose fault is only reached near the real peak, also in a short run.
+	needsSaturation bool
 
 	// mutex guards the fields below, and Progress.
 	mutex       sync.Mutex

@@ -38,6 +38,7 @@ func (harness *Harness) throttleNode(node *local.Node, runTime, pauseTime time.D
 
 func runLaggingFollower(harness *Harness) {
 	const windowDuration = 2 * time.Second
+	harness.needsSaturation = true
 	config := harness.newBenchmarkConfig()
 	// With a small log, the follower soon needs snapshots.
 	config.NodeMemoryBytes = 512 << 20

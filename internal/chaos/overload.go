@@ -37,6 +37,7 @@ func (harness *Harness) listCores(count int) string {
 // startOverloadCluster starts a load of overloadFactor times the peak, and returns that peak. recordLaterPeak ends the load
 // and measures the peak again, which shows how much of a loss is due to the growth of the data.
 func (harness *Harness) startOverloadCluster(overloadFactor float64) (peakRate float64, recordLaterPeak func()) {
+	harness.needsSaturation = true
 	config := harness.newBenchmarkConfig()
 	// The generator can only outrun nodes that have few cores. The peak here is the highest
 	// throughput at any latency, so it takes more calls in flight than usual.

@@ -11,7 +11,7 @@ import (
 // newBenchmarkConfig returns the unmodified messaging profile, with the settings that let a steady state fit the disk.
 func (harness *Harness) newBenchmarkConfig() ClusterConfig {
 	config := harness.NewClusterConfig()
-	if harness.IsShort {
+	if harness.IsShort && !harness.needsSaturation {
 		return config
 	}
 	config.Load = workload.NewConfig()
@@ -35,8 +35,9 @@ func (harness *Harness) selectRate(load workload.Config, defaultRate float64) fl
 	return cmp.Or(harness.Rate, defaultRate)
 }
 
+// measurePeak takes load.Rate for the peak in a short run, unless the scenario needs a saturated node.
 func (harness *Harness) measurePeak(load workload.Config) (peakRate float64) {
-	if peakRate = harness.Rate; harness.IsShort && peakRate == 0 {
+	if peakRate = harness.Rate; harness.IsShort && peakRate == 0 && !harness.needsSaturation {
 		peakRate = load.Rate
 	}
 	if peakRate == 0 {
