@@ -631,6 +631,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A contended change of seals timed out](seal-retry-livelock.md) | fixed |
 | [Seals keep a purged bound from being merged away](seals-block-erasure.md) | fixed |
 | [Holding a person for a second case ends the copies for the first](second-case-ends-copies.md) | fixed |
+| [A long run of simulation seeds exhausted the memory](seeds-keep-finished-clusters.md) | fixed |
 | [A tenant's undo of two separate prefixes had no hold](separate-spans-get-no-hold.md) | fixed |
 | [The clients accepted a server that was no node](server-name-unchecked.md) | fixed |
 | [A node without a leader hint searched for the directory's leader in each call](service-search-repeats-for-each-call.md) | fixed |
