@@ -39,6 +39,18 @@ Adopting the source's tables instead of logging its rows would copy nothing wher
 
 The model assumes that 8 MiB/s of records are 4 MiB/s of tables, and that no merge is cancelled.
 
+[`upgrade.py`](../experiments/large-shards/README.md) ran once on seven processes that shared four cores of a busy machine. Release 0.13.0 wrote 4.6 million rows into 525 pre-split shards, so the limit of an eighth of a node's share decided the groups.
+The load was 1,000 rows/s. Each figure is the median of periods of 30 s.
+
+| | Shards per node | Write; read p99 in ms (range of the write's) | CPU s per period |
+|---|---|---|---|
+| Before the finalization, 3 periods | 75 | 12; 5.0 (8 to 22) | 19.9 |
+| During the 461 merges, which took 15.5 minutes | | 16; 5.7 (7 to 28, and once 104) | 19.9 |
+| Afterwards, 5 periods | 9.1 | 11; 4.8 (10 to 23) | 15.4 |
+
+No shard split, no merge was given up, and `verify` passed. The merges logged 512 MB of records, and balancing moved 15 MB. Other work filled the machine's disk in one period, whose writes were refused; the merges went on after it.
+With such small shards, the reports and plans limit a cell to one merge in 2 s.
+
 ## Interactions
 
 A consolidation only offers merges. [Their rules and tests](merges.md) cover cross-shard writes, purges and cutoffs, erasure, seals, loads and undo, feeds, backups, recovery and old disks.

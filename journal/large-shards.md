@@ -45,3 +45,23 @@ An upgraded cluster now has [a rule of its own](consolidation.md), and a restore
 - A merge logs its rows. Both shards usually share a cell, so each replica could adopt its own copy of the source's tables, once all have applied the freeze. That would cost nothing.
 - A start that suspects a table reads its whole shard before it serves, which now takes five times as long.
 - The scheduler subtracts the whole input of running compactions from the free space. On a nearly full disk, one large erasure therefore delays the other rewrites.
+
+## Interactions
+
+The size changes no protocol, so each row says what grows with it.
+
+| With | Test, or why there is none |
+|---|---|
+| Splits | They share tables, and flush only the write buffer: 2.8 s above. `TestSplitSizeFollowsTheClusterVersionAndTheDisks` |
+| Merges | `TestMergesOfAnUpgradedNodeStartAtTheMeanRate`, and [the consolidation's tests](consolidation.md#interactions). A merge pauses garbage collection in both shards for its minutes, against a deadline of a day. |
+| Moves, repairs, old disks | [File snapshots](file-snapshots.md#interactions). `TestConcurrentRepairsFitTheirReceiverTogether` |
+| Cross-shard writes | None: fewer writes cross shards. |
+| Purges, cutoffs, promotions | The scenario `large-shard`. The limits on tombstones and stored results are per shard and per node as before. |
+| Erasure | It revises or rewrites one [bounded table](bounded-tables.md) at a time: 142 s above. A purged bound copies at most 384 MiB, which the first test asserts. |
+| Holds, seals | None: a hold splits at its own bounds, so it keeps no more history than before. |
+| Loads, undo, feeds | None: they work in pages. |
+| Backups, restores | A base publishes its progress every 256 MiB. `TestLastKeysOfALargeShardGetABaseWhileTheDirectoryLeaderChanges`, and [restored tables](restored-tables.md#interactions). |
+| Recovery | None: it compares logs, not tables. A lost shard loses five times as many keys. |
+| Full disks | The split size is at most 1/32 of the mean disk, and a rewrite needs the space of a few tables. |
+| Roles | None |
+| Mixed releases | The limit stays at 1.5 GiB until cluster version 7: the first test. |

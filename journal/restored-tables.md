@@ -36,6 +36,29 @@ Only the last was built.
 `TestEveryReplicaAdoptsAStagedTableOnce` explores a move, logged rows, a repeated entry, checkpoints, snapshots, crashes, sweeps and a lost file, in 417,594 states. It uses the real `MayAdoptTable`. Seven broken variants fail,
 among them a sweep that takes "not closed" for "finished": after a restart, a replica's checkpoint may precede the restore.
 
+## Results
+
+[`restore.py`](../experiments/large-shards/README.md) restored one backup of 2.87 GB of rows into eight nodes on a quiet virtual machine with 32 cores. The repository was in memory. The releases alternated.
+The time is that of the whole command, of which about 3 s close, split and open the shards.
+
+| Nodes' files | Release | MB/s per node | CPU s per GB, over all nodes | GB written per GB |
+|---|---|---|---|---|
+| In memory | 0.13.0 | 39, 47, 46 | 54, 41, 44 | |
+| | Tables | 60, 57, 71 | 14.0, 14.4, 13.3 | |
+| On one disk, one run | 0.13.0 | 16 | 41 | 5.8 |
+| | Tables | 44 | 18 | 3.5 |
+
+Five copies of the tables are 2.7 GB per GB. The figures of 0.13.0 lack the flushes and merges that followed the command.
+
+**Balancing wrote the rest.** The shards that got their first tables were far above the mean, so they split and moved, and meanwhile took the log. Closed shards now split only above `--split-size`, and move only for a repair.
+With 0.54 GB on a busy machine, one run each, that alone lowered 3.7 GB written per GB to 2.8, and 18.9 CPU s to 14.9.
+
+**The target of 20 minutes was not measured at its size,** for lack of a repository that serves 4 GB/s. At 62.5 MB/s, a node needs 0.9 of its four cores instead of 2.7, writes 170 MB/s, and sends and receives 135 MB/s.
+That is the whole link of the test machines, 141 MiB/s, before the 33 MB/s from the repository. So the network now stands in the way on them; the log needed as much.
+
+On seven processes, restores of 0.6 GB had the rows of 0.13.0's restore, equal replicas and no staged table left after each of these faults, which hit while tables were staged: two kills of one node, of two nodes,
+of all nodes and the command, a pause of 12 s, and a node that stayed down. No replica became corrupt.
+
 ## Interactions
 
 | With | Test, or why there is none |

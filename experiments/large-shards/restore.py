@@ -63,8 +63,7 @@ def main() -> None:
                   f"{stored_bytes / 1e9:.2f} GB stored, {cluster.sum_metrics('backup_restored_table_count')[0]:.0f} tables shipped", flush=True)
             if options.compare:
                 scan = subprocess.Popen([binary, "scan", "--all", "--hex", "--endpoints", options.endpoints], stdout=subprocess.PIPE)
-                assert scan.stdout
-                print(hashlib.file_digest(scan.stdout, "sha256").hexdigest(), scan.wait(), cluster.run_command("verify"))
+                print(hashlib.sha256(scan.communicate()[0]).hexdigest(), scan.wait(), cluster.run_command("verify"))
         finally:
             stop_cluster()
 
