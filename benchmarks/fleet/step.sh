@@ -69,7 +69,10 @@ server_trace() {
 }
 
 server_logs() {
-  for port in $ports; do grep -v 'msg="\(no connection\|slow request\)' "$DATA_DIRECTORY/node-$port.log" | cut -c-400 | gzip | head -c 30000 >"$OUTPUT_DIRECTORY/node-$port.log.gz"; done
+  for port in $ports; do
+    grep -v 'msg="\(no connection\|slow request\|peer is\|moving shard\|split shard\)' "$DATA_DIRECTORY/node-$port.log" | cut -c-400 | tail -1000 |
+      gzip >"$OUTPUT_DIRECTORY/node-$port.log.gz"
+  done
 }
 
 # generator_load LABEL TOTAL_RATE SECONDS [FLAG...]

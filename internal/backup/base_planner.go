@@ -23,6 +23,9 @@ const uploadIntervalCount = 30
 // queueDivisor gives the part of --every for which a due base may wait without shortening the restorable period.
 const queueDivisor = 20
 
+// planRestTime separates two plans for each whole itemsPerRest requests of the first, which block the loop for a fiftieth of that.
+const planRestTime = 100 * time.Millisecond
+
 // basePlanner finds the spans whose bases are due, and has their replicas write them.
 type basePlanner struct {
 	writer *ledgerWriter
@@ -36,6 +39,8 @@ type basePlanner struct {
 	// nextPlanTime and nextFullListTime are monotonic. plannedRequest is the last plan's requested_timestamp.
 	nextPlanTime, nextFullListTime time.Duration
 	plannedRequest                 uint64
+	// restEndTime is the monotonic time before which only a new request or timestamp causes a plan.
+	restEndTime time.Duration
 	// survey is nil before the first plan. damage is that of a change file which no base has superseded.
 	survey *baseSurvey
 	damage error
@@ -145,9 +150,10 @@ func (planner *basePlanner) updatePlan(hasChanged bool) error {
 		return nil
 	}
 	now, isUnreadable := writer.Loop.GetMonotonicTime(), planner.needsNewTimestamp()
+	hasChanged = hasChanged && now >= planner.restEndTime
 	isAwaited := status.BaseTimestamp < status.RequestedTimestamp && (hasChanged || planner.plannedRequest != status.RequestedTimestamp)
 	latest := uint64(writer.collector.lastSurveyed)
-	if now < planner.nextPlanTime && !isAwaited && !isUnreadable || latest == 0 || latest < status.RequestedTimestamp {
+	if now < max(planner.nextPlanTime, planner.restEndTime) && !isAwaited && !isUnreadable || latest == 0 || latest < status.RequestedTimestamp {
 		return nil
 	}
 	activeSince := hlc.Timestamp(latest).Add(-uploadIntervalCount * writer.Tuning.LedgerInterval)
@@ -196,6 +202,7 @@ func (planner *basePlanner) updatePlan(hasChanged bool) error {
 	planner.timestamp, planner.held = timestamp, mapHolds(policy.holds)
 	planner.needsHold = planner.needsHold || planner.survey.hasRepeatedGap
 	planner.work.replaceQueue(orderBaseRequests(planner.listRequests(), planner.work.queue, writer.collector.unreadSpans))
+	planner.restEndTime = now + time.Duration(len(planner.work.queue)/itemsPerRest)*planRestTime
 	return nil
 }
 

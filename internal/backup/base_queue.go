@@ -28,37 +28,56 @@ func divideByBaseAge(span keyspan.Span, dueRegions []watermark.Span) (parts []ke
 // sortByBaseAge sorts requests by the newest base of their keys in dueRegions, oldest first. Unlike the queue, this order survives a leader change.
 // The oldest base of a request would not do: one key that always fails would keep its whole shard first.
 func sortByBaseAge(requests []*backuppb.WorkRequest, dueRegions []watermark.Span) {
-	timestamps := make(map[*backuppb.WorkRequest]hlc.Timestamp, len(requests))
-	for _, request := range requests {
+	sortByRank(requests, func(request *backuppb.WorkRequest) (newest hlc.Timestamp) {
 		for _, region := range findOverlapping(dueRegions, getRegionSpan, request.WriteBase.Span.GetKeySpan()) {
-			timestamps[request] = max(timestamps[request], region.Timestamp)
+			newest = max(newest, region.Timestamp)
 		}
+		return newest
+	})
+}
+
+// sortByRank is a stable sort that calls getRank once for each element.
+func sortByRank[Element any, Rank cmp.Ordered](elements []Element, getRank func(Element) Rank) {
+	type entry struct {
+		rank    Rank
+		index   int
+		element Element
 	}
-	slices.SortStableFunc(requests, func(left, right *backuppb.WorkRequest) int { return cmp.Compare(timestamps[left], timestamps[right]) })
+	entries := make([]entry, len(elements))
+	for index, element := range elements {
+		entries[index] = entry{getRank(element), index, element}
+	}
+	slices.SortFunc(entries, func(left, right entry) int { return cmp.Or(cmp.Compare(left.rank, right.rank), left.index-right.index) })
+	for index := range entries {
+		elements[index] = entries[index].element
+	}
 }
 
 // orderBaseRequests returns the queue that replaces previous. Keys keep their turn, and newly due ones follow, so no span starves
 // behind those that fail or are due again. The requests that overlap unreadSpans are deferred, because their shards have not answered.
 func orderBaseRequests(requests []*backuppb.WorkRequest, previous []*workItem, unreadSpans []keyspan.Span) (queue []*workItem) {
-	getSpan := func(item *workItem) keyspan.Span { return item.request.WriteBase.Span.GetKeySpan() }
-	indexes := make(map[*workItem]int, len(previous)+len(requests))
-	for index, item := range previous {
-		indexes[item] = index
+	type turn struct {
+		span  keyspan.Span
+		index int
 	}
-	byKey := slices.SortedFunc(slices.Values(previous), func(left, right *workItem) int {
-		return bytes.Compare(getSpan(left).Start, getSpan(right).Start)
-	})
+	turns := make([]turn, len(previous))
+	for index, item := range previous {
+		turns[index] = turn{item.request.WriteBase.Span.GetKeySpan(), index}
+	}
+	slices.SortFunc(turns, func(left, right turn) int { return bytes.Compare(left.span.Start, right.span.Start) })
 	for _, request := range requests {
-		item, index := &workItem{request: request}, len(previous)
-		for _, earlier := range findOverlapping(byKey, getSpan, getSpan(item)) {
-			index = min(index, indexes[earlier])
+		isDeferred := len(findOverlapping(unreadSpans, getOwnSpan, request.WriteBase.Span.GetKeySpan())) > 0
+		queue = append(queue, &workItem{request: request, isDeferred: isDeferred})
+	}
+	sortByRank(queue, func(item *workItem) int {
+		index := len(previous)
+		for _, earlier := range findOverlapping(turns, func(next turn) keyspan.Span { return next.span }, item.request.WriteBase.Span.GetKeySpan()) {
+			index = min(index, earlier.index)
 		}
-		item.isDeferred = len(findOverlapping(unreadSpans, getOwnSpan, getSpan(item))) > 0
 		if item.isDeferred {
 			index += len(previous) + 1
 		}
-		queue, indexes[item] = append(queue, item), index
-	}
-	slices.SortStableFunc(queue, func(left, right *workItem) int { return cmp.Compare(indexes[left], indexes[right]) })
+		return index
+	})
 	return queue
 }
