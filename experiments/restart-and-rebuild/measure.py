@@ -76,15 +76,21 @@ def fill_log(cluster):
     if template and template.exists():
         shutil.copytree(template, directory)
     else:
-        cluster.create_shards(375)
+        cluster.create_shards(cluster.options.shards)
         seed = 10
-        while cluster.get_metric(0, "store_log_bytes") < cluster.options.size_mib << 20:
+        # Checkpoints may keep the log below that size.
+        while seed < 35 and cluster.get_metric(0, "store_log_bytes") < cluster.options.size_mib << 20:
             seed += 1
             cluster.start_load(f"--rate 80000 --duration 4s --skew 0 --profile ingest --cross-shard-share 0 --seed {seed}").communicate()
+        print(f"log of {cluster.get_metric(0, 'store_log_bytes') / 2**20:.0f} MiB")
         cluster.kill_node(0)
         if template:
             shutil.copytree(directory, template)
     subprocess.run(["sync", "-f", directory], check=True)
+    if cluster.options.cold:
+        for path in filter(Path.is_file, directory.rglob("*")):
+            with path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def measure_restart(cluster):
@@ -143,6 +149,8 @@ def main():
     parser.add_argument("binary")
     parser.add_argument("--flags", default="", help="further flags of each node")
     parser.add_argument("--size-mib", type=int, default=1024, help="the size of the node's log, or of its tables")
+    parser.add_argument("--shards", type=int, default=375, help="the replicas of the node that restarts")
+    parser.add_argument("--cold", action="store_true", help="evict its files from the page cache first")
     parser.add_argument("--load-seconds", type=int, default=3, help="the duration of each latency sample")
     parser.add_argument("--cores", type=int, default=0, help="the exclusive cores of each node")
     parser.add_argument("--base-port", type=int, default=16200)
