@@ -3,6 +3,7 @@
 ## Question
 
 Do real processes on 120 machines meet the targets that [512 nodes](route-tree.md#512-nodes-with-100000-shards) partly missed, and what breaks in the operations that have never run at this size?
+The third run asks whether [paced probes](bugs/starved-voter-delays-reboot.md), [sweeps](sweeps.md) and shorter recovery messages let the unfinished ones finish.
 
 ## Method
 
