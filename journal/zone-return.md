@@ -45,10 +45,14 @@ A node without writes has no limit, and neither has a shard whose quorum needs t
 
 These machines never showed 526 ms or more, and 0.13.0 was no better on them. So its earlier 222 was probably chance, and the cause is older than this release.
 
+On 120 machines at 1,000,000 rows/s, the return's worst second had 161 ms after a pause and 201 after a partition. During the pause, most seconds had 85 to 170 ms.
+The longest write after it was 2.5 s, when one surviving machine lost its peers for 2 s. Reads that name a returned replica waited up to 2 s for its catch-up, and some then failed.
+
 ## A zone's loss
 
 In the same runs, the first second had a p99 of 608, 473, 623, 600, 490, 398, 537 and 314 ms, against 688 in 0.13.0. The target is 600. The longest write was 573 to 1,196 ms, and above the target of 1 s in two of eight; 0.13.0 had 1,556.
-All nodes had detected the loss after 350 ms, and every election ended within the next sample. What remains is the backlog: three voters of a shard include its slowest machine, whose loop was over 90% busy for a second.
+The nodes detected the loss after about 350 ms, and nearly all elections ended within the next sample. The longest writes crossed shards, and waited 0.5 to 1.0 s for a participant.
+In one of four traced outages, one shard campaigned again after 0.75 to 1 s; the logs do not say why. Three voters also include the slowest machine, whose loop was about 90% busy for a second.
 
 ## Interactions
 
