@@ -89,5 +89,6 @@ func (pacer *CatchUpPacer) updateRate(now time.Duration) {
 		pacer.rate *= catchUpIncrease
 	}
 	pacer.rate = max(pacer.rate, minCatchUpFactor*pacer.proposalRate, minCatchUpRate)
-	pacer.usualLatency += (latency - pacer.usualLatency) / (averagingTime / catchUpPeriod)
+	// The bound keeps one stall from raising the usual latency for seconds.
+	pacer.usualLatency += (min(latency, 2*pacer.usualLatency+delayedMargin) - pacer.usualLatency) / (averagingTime / catchUpPeriod)
 }

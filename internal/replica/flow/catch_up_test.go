@@ -64,3 +64,12 @@ func TestCatchUpIsUnlimitedWithoutCommits(t *testing.T) {
 	rate, _ := link.runFor(time.Second, true)
 	require.Greater(t, rate, 700e6)
 }
+
+func TestStallDoesNotRaiseTheUsualLatency(t *testing.T) {
+	link := sharedLink{capacity: 50e6, proposalRate: 1e6}
+	_, usualLatency := link.runFor(10*time.Second, false)
+	link.now += 10 * time.Second
+	link.pacer.RecordCommit(link.now, 10*time.Second)
+	_, latency := link.runFor(10*time.Second, true)
+	require.Less(t, latency, usualLatency*3/2)
+}
