@@ -80,6 +80,7 @@ func (cluster *cluster) runUndoJob(request *pb.UndoRequest, expected *pb.LoadReq
 		}
 		// An operator ends what a recovery has left of a job. The timeout of a prepared one depends on the clocks.
 		pollCount++
+		cluster.printEvent("undo %s: %v, %v", request.Id, job, failure)
 		isAbandoned := job != nil && !cluster.isFaultPhase() && pollCount%10 == 0 &&
 			(cluster.successor.plan != nil || job.State == pb.UndoState_UNDO_STATE_PREPARED)
 		cluster.world.Schedule(undoPollInterval, func() {
@@ -107,6 +108,15 @@ func (cluster *cluster) recordUndoEnd(record *checker.Load, job *pb.Undo, wasCom
 	cluster.printEvent("undo %v: %+v", job, *record)
 	switch state, counts := job.GetState(), job.GetResultCounts(); {
 	case state == pb.UndoState_UNDO_STATE_DONE:
+		var offeredCount uint64
+		for _, count := range counts {
+			offeredCount += count
+		}
+		if offeredCount < uint64(len(record.Rows)) && cluster.successor.plan == nil { // A new leader may offer a row again.
+			cluster.reportFailure("the undo %v has offered %d rows, expected those of %+v", job, offeredCount, *record)
+		}
+		cluster.counts["undo job: rows"] += uint64(len(record.Rows))
+		cluster.world.Schedule(time.Nanosecond, func() { cluster.clients[1].runRead(newFullScan(0), func(*pb.Error) {}) })
 		for index := 0; index < len(record.Rows) && (len(counts) == 0 || counts[pb.LoadResult_LOAD_RESULT_SEALED] == 0); index++ {
 			record.Rows[index].Result = checker.LoadSuperseded // It stands for any result but a seal.
 		}

@@ -88,9 +88,7 @@ func serveCall[Result any](service *Service, refusal *pb.Error, done func(Result
 		return
 	}
 	service.startTask(func(task task) {
-		if err := task.checkClusterVersion(); err != nil {
-			done(none, convertError(err))
-		} else if result, err := body(task); err != nil { // The result may have a state that was not stored.
+		if result, err := body(task); err != nil { // The result may have a state that was not stored.
 			done(none, convertError(err))
 		} else {
 			done(result, nil)
@@ -98,20 +96,23 @@ func serveCall[Result any](service *Service, refusal *pb.Error, done func(Result
 	})
 }
 
-func (task task) checkClusterVersion() error {
-	if version.UndoJobs.IsEnabled(task.Directory.GetClusterVersion()) {
-		return nil
-	} else if err := task.AwaitCall(task.Directory.SyncRecords); err != nil {
-		return err
-	} else if current := task.Directory.GetClusterVersion(); !version.UndoJobs.IsEnabled(current) {
-		return pb.NewInvalidError("an undo job needs cluster version %d, but the cluster has %d", version.UndoJobs, current)
-	}
-	return nil
+// servePlan is serveCall for a call that can create a job. The others need no cluster version, which a recovery can lower.
+func (service *Service) servePlan(request *pb.UndoRequest, done func(*pb.Undo, *pb.Error), body func(task) (*pb.Undo, error)) {
+	serveCall(service, request.Validate(), done, func(task task) (*pb.Undo, error) {
+		if version.UndoJobs.IsEnabled(task.Directory.GetClusterVersion()) {
+			return body(task)
+		} else if err := task.AwaitCall(task.Directory.SyncRecords); err != nil {
+			return nil, err
+		} else if current := task.Directory.GetClusterVersion(); !version.UndoJobs.IsEnabled(current) {
+			return nil, pb.NewInvalidError("an undo job needs cluster version %d, but the cluster has %d", version.UndoJobs, current)
+		}
+		return body(task)
+	})
 }
 
 // Check serves CheckUndo.
 func (service *Service) Check(user string, request *pb.UndoRequest, done func(*pb.Undo, *pb.Error)) {
-	serveCall(service, request.Validate(), done, func(task task) (*pb.Undo, error) {
+	service.servePlan(request, done, func(task task) (*pb.Undo, error) {
 		plan := newPlan(task, user, request)
 		err := plan.checkRequest()
 		return plan.job.Undo, err
@@ -120,12 +121,12 @@ func (service *Service) Check(user string, request *pb.UndoRequest, done func(*p
 
 // Prepare serves PrepareUndo.
 func (service *Service) Prepare(user string, request *pb.UndoRequest, done func(*pb.Undo, *pb.Error)) {
-	serveCall(service, request.Validate(), done, func(task task) (*pb.Undo, error) { return task.prepareJob(user, request) })
+	service.servePlan(request, done, func(task task) (*pb.Undo, error) { return task.prepareJob(user, request) })
 }
 
 // Commit serves CommitUndo.
 func (service *Service) Commit(user string, request *pb.UndoRequest, done func(*pb.Undo, *pb.Error)) {
-	serveCall(service, request.Validate(), done, func(task task) (*pb.Undo, error) {
+	service.servePlan(request, done, func(task task) (*pb.Undo, error) {
 		return repeatWhileChanged(func() (*pb.Undo, error) { return task.commitJob(user, request) })
 	})
 }
