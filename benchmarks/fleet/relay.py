@@ -2,6 +2,7 @@
 """Copies the standard input, or one connection to --listen, to the standard output and to each --to."""
 
 import argparse
+import os
 import socket
 import sys
 import time
@@ -32,12 +33,12 @@ def main() -> None:
     parser.add_argument("--listen", type=parse_address, metavar="HOST:PORT")
     parser.add_argument("--to", type=parse_address, action="append", default=[], metavar="HOST:PORT")
     options = parser.parse_args()
-    source = socket.create_server(options.listen).accept()[0].makefile("rb") if options.listen else sys.stdin.buffer
+    source = socket.create_server(options.listen).accept()[0] if options.listen else sys.stdin
     writers = [sys.stdout.buffer.write, *(connect_with_retries(address).sendall for address in options.to)]
     # Each writer has an unbounded queue, so that a stall of one machine does not stop the others.
     executors = [ThreadPoolExecutor(max_workers=1) for _ in writers]
     futures = []
-    while chunk := source.read1(CHUNK_BYTES):
+    while chunk := os.read(source.fileno(), CHUNK_BYTES):
         futures += [executor.submit(write, chunk) for executor, write in zip(executors, writers, strict=True)]
     for future in futures:
         future.result()
