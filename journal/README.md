@@ -232,6 +232,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Release 0.14.0 with large shards, against 0.13.0](results-of-large-shards.md)
 - [How much room a primary needs](room-for-a-burst.md)
 - [Where the time goes with large shards, on 21 machines](time-table-large-shards.md)
+- [Where the time goes on 120 machines, and where they break](time-table-120-machines.md)
 - [The memory of the simulation's seeds](memory-of-the-seeds.md)
 - [One unreported failure in a run without faults](unreported-failure.md)
 - [Choosing the loads for the comparison with etcd](etcd-comparison.md)

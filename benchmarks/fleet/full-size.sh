@@ -22,7 +22,7 @@ declare -A step_flags=(
   [faults]="$peak --warm-up=4s --faults=pauses,machine,zone,reboot"
   [outages]="$peak --warm-up=4s --faults=zone,reboot"
   [partition]="$peak --warm-up=4s --duration=40s"
-  [upgrade]="$rate --warm-up=4s --faults=upgrade --upgrade-to=$PWD/plain/current --generator=own"
+  [upgrade]="$rate --warm-up=4s --faults=upgrade --report-timeout=20s --upgrade-to=$PWD/plain/current --generator=own"
 )
 
 # measure_steps LABEL STEPS POINT FLAG... The steps N and N-short offer N rows per second and node, the latter with pages of five rows.
@@ -39,7 +39,7 @@ measure_steps() {
   done
   machines=$(printf "%s:$base_port\n" "${hosts[@]:0:store_index}" | paste -sd,)
   ./measure "$3" --nodes="$SERVER_COUNT" --machines="$machines" --machine-index="$MACHINE_INDEX" --report-dir="$OUTPUT_DIRECTORY/$label" \
-    --generator="$PWD/plain/current" --node-memory-mib="${NODE_MEMORY_MIB:-0}" --preload=12s --warm-up=8s --duration=20s "${steps[@]}" "${@:4}" \
+    --generator="$PWD/plain/current" --node-memory-mib="${NODE_MEMORY_MIB:-0}" --report-timeout=10s --preload=12s --warm-up=8s --duration=20s "${steps[@]}" "${@:4}" \
     -- --tenants=$((320 * SERVER_COUNT)) --older-page-share=0 --max-checked-rate=1500 --max-checked-rows=150000 \
     >"$OUTPUT_DIRECTORY/$label.md" 2>"$OUTPUT_DIRECTORY/$label.log"
 }
@@ -79,13 +79,13 @@ phase_copy() {
   sync
 }
 
-phase_current() { measure_steps current "${*:-backup rate peak burst faults partition 25000 31000 36000-short 48000-short}" fleet-rate --servers=plain/current; }
+phase_current() { measure_steps current "${*:-backup rate peak burst faults partition 25000 36000-short 48000-short}" fleet-rate --servers=plain/current; }
 
 phase_baseline() { measure_steps baseline "${*:-rate peak burst upgrade}" fleet-rate --servers=plain/baseline --shards-per-node=75; }
 
 # A replica with clones must not move, so no snapshot may finish.
 phase_cloned-current() {
-  measure_steps cloned-current "${*:-rate peak outages burst}" cloned --servers=current/tidemark --merge-rates=4.5 --server-flag=--snapshot-rate=2MiB
+  measure_steps cloned-current "${*:-rate peak burst outages}" cloned --servers=current/tidemark --merge-rates=4.5 --server-flag=--snapshot-rate=2MiB
 }
 
 phase_cloned-baseline() {

@@ -8,7 +8,8 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-CONNECT_TIMEOUT_SECONDS = 120
+# The last machine has no part in the earlier phases, so it connects while the others still run them.
+CONNECT_TIMEOUT_SECONDS = 3600
 CHUNK_BYTES = 1 << 20
 
 

@@ -69,6 +69,7 @@ func (barrier *barrier) gatherResults(load *loadResult) (hasFailure bool, err er
 			return false, barrier.describeError(index, err)
 		}
 		load.Machines, load.Intervals = append(load.Machines, other.Machines...), append(load.Intervals, other.Intervals...)
+		load.Unreported = append(load.Unreported, other.Unreported...)
 		if load.Files == nil {
 			load.Files = map[string][]byte{}
 		}

@@ -36,6 +36,8 @@ type loadResult struct {
 	Machines []generatorMachine `json:"machines"`
 	// Intervals has one element for each node that answered at both ends of the measured time.
 	Intervals []nodeInterval `json:"intervals"`
+	// Unreported has only the progress of the generators that gave no report.
+	Unreported []generatorMachine `json:"unreported"`
 	// Files has the logs, traces and profiles of a --step, by name.
 	Files map[string][]byte `json:"files,omitempty"`
 }
@@ -123,6 +125,8 @@ func (run *run) measureLoad(ctx context.Context) (*loadResult, error) {
 		if len(usage) == 2 {
 			load.Machines[0].Usage = subtractSamples("", usage[0], usage[1])
 		}
+	} else if len(run.machines) > 0 {
+		load = &loadResult{Unreported: []generatorMachine{{Index: run.generatorIndex, Seconds: watcher.seconds}}}
 	}
 	return load, err
 }

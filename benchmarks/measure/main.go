@@ -51,6 +51,7 @@ type options struct {
 	machineIndex                   int
 	faultNames                     []string
 	backupURL, upgradeExecutable   string
+	reportTimeout                  time.Duration
 	// steps has the options of each of stepFlags.
 	stepFlags []string
 	steps     []*options
@@ -130,6 +131,8 @@ func parseFlags(arguments []string) (*options, error) {
 	flags.StringSliceVar(&parsed.faultNames, "faults", nil, fmt.Sprint("with --machines: a sequence of ", listNames(faults), ", which replaces --duration"))
 	flags.StringVar(&parsed.upgradeExecutable, "upgrade-to", "", "the tidemark executable that the fault upgrade starts")
 	flags.StringVar(&parsed.backupURL, "backup-url", "", "with --machines: back the cluster up continuously during the load, to this repository")
+	flags.DurationVar(&parsed.reportTimeout, "report-timeout", 70*time.Second,
+		"with --machines: interrupt a generator that has not finished its calls and its check this long after the load")
 	flags.StringArrayVar(&parsed.stepFlags, "step", nil, "with --machines: the further flags of one of several loads on the same cluster; repeatable")
 	if err := flags.Parse(arguments[1:]); err != nil {
 		return nil, err

@@ -89,8 +89,6 @@ func (load loadResult) writeFiles(directory string) error {
 
 // generateStep returns a result also if the generator has failed, so that an overload does not end the later steps.
 func (run *run) generateStep(ctx context.Context, barrier *barrier) (*loadResult, error) {
-	// reportTimeout covers the calls in flight and the checker's last reads.
-	const reportTimeout = 40 * time.Second
 	hasBackup := run.backupURL != "" && run.generatorIndex == 0
 	if hasBackup {
 		if err := run.callCluster(ctx, nil, "backup", "schedule", run.backupURL); err != nil {
@@ -100,7 +98,7 @@ func (run *run) generateStep(ctx context.Context, barrier *barrier) (*loadResult
 	if err := barrier.waitForMachines(); err != nil {
 		return nil, err
 	}
-	loadContext, cancel := context.WithTimeout(ctx, run.warmUp+run.duration+reportTimeout)
+	loadContext, cancel := context.WithTimeout(ctx, run.warmUp+run.duration+run.reportTimeout)
 	defer cancel()
 	load, err := run.measureLoad(loadContext)
 	if err != nil {
@@ -122,6 +120,7 @@ func (run *run) generateStep(ctx context.Context, barrier *barrier) (*loadResult
 func (run *run) serveStep(ctx context.Context, barrier *barrier, process *nodeProcess) (*loadResult, error) {
 	// A node of every eighth machine is profiled and traced. The count is coprime with zoneCount.
 	const machinesPerTrace, maxLogBytes = 8, 32 << 10
+	run.nodes[0].ProcessID = process.command.Process.Pid // An earlier step may have restarted the node.
 	sampler, err := newNodeSampler(run.nodes, run.certificateDirectory)
 	if err != nil {
 		return nil, err

@@ -35,6 +35,7 @@ func parseProgress(progress []byte, endTime time.Duration) (seconds []progressSe
 // printTimeline prints a row for each second. A p99 is the median generator's.
 func printTimeline(output io.Writer, load *loadResult, joined fault) {
 	fmt.Fprint(output, "\n| Second | Fault | Rows/s | Write p99 | Longest write | Read p99 | Failed calls |\n|---|---|---|---|---|---|---|\n")
+	machines := slices.Concat(load.Machines, load.Unreported)
 	for second := range int(joined.duration.Seconds()) {
 		var names []string
 		for _, step := range joined.steps {
@@ -44,7 +45,7 @@ func printTimeline(output io.Writer, load *loadResult, joined fault) {
 		}
 		var columns [5][]float64
 		var sums [5]float64
-		for _, machine := range load.Machines {
+		for _, machine := range machines {
 			for _, progress := range machine.Seconds {
 				if int(math.Round(progress.EndTime.Seconds())) == second+1 {
 					for index, value := range progress.Values {
@@ -55,7 +56,7 @@ func printTimeline(output io.Writer, load *loadResult, joined fault) {
 		}
 		if len(columns[0]) > 0 {
 			fmt.Fprintf(output, "| %d | %s | %.0f | %.0f | %.0f | %.0f | %.0f |\n", second, strings.Join(names, ", "),
-				sums[0]*float64(len(load.Machines))/float64(len(columns[0])), getMedian(columns[1]), slices.Max(columns[2]), getMedian(columns[3]), sums[4])
+				sums[0]*float64(len(machines))/float64(len(columns[0])), getMedian(columns[1]), slices.Max(columns[2]), getMedian(columns[3]), sums[4])
 		}
 	}
 	fmt.Fprintln(output)
