@@ -8,7 +8,7 @@ What do faults cost at 1,000,000 rows/s, and does a rolling upgrade from 0.13.0 
 [`full-size.sh`](../docs/internals/measuring.md#the-full-size) ran commit `b93ac9cf` with 960 shards, and then `a886ffa1` with 9,000, on the same 120 four-core servers, with mutual TLS and the default memory.
 96 three-core generators had two clients each, and 38,400 tenants. The hosts are shared, their processors differ, and the network is a software tunnel on the machines' cores.
 
-**Each figure is one run,** of 20 s unless stated, so the releases did not alternate. Pairs are the median generator's p50 / p99 in ms. No checker found a violation; the final read-back had only 2 s.
+**Each figure is one run,** of 20 s unless stated, so the releases did not alternate. Pairs are the median generator's p50 / p99 in ms. No checker that reported found a violation; the final read-back had only 2 s.
 Except for the clones, the nodes were new, with under 0.5 GB of tables until the faults. They hardly flushed before the burst, which flatters both releases' CPU time.
 
 ## Every run
@@ -26,10 +26,10 @@ Except for the clones, the nodes were new, with under 0.5 GB of tables until the
 
 **0.14.0 serves 1.24 and 1.20 times the rows per core, and holds the burst, which 0.13.0 does not. Its p99 is worse below the burst,** by 11 to 33%, although it was better [on 21 machines](time-table-large-shards.md).
 
-In the burst, one generator of 0.14.0 fell 30 s behind, had over 10,000 failed calls and gave no report. Its p99 had already been 147 ms before the burst. Fifteen of 0.13.0 gave none within 10 s.
+In the burst, one generator of 0.14.0 fell 30 s behind, had 50,502 failed calls and gave no report. Its p99 had already been 147 ms before the burst. Fifteen of 0.13.0 gave none within 10 s.
 The table leaves those out; the rows per core of 0.13.0 come from all generators' progress, 2,275,000 rows/s.
 
-The backup went to one SeaweedFS server. It wrote a base of 6.5 million rows, and could restore a time 7 s before the query. Clones have no backup, because their base would have 5 TB.
+The backup went to one SeaweedFS server. It wrote a base of 6.5 million rows, and could restore a time 7 s before the query, while `status` called it 14 s old. Clones have no backup, because their base would have 5 TB.
 The clones' endless merge used 0.003 cores per node instead of the model's 0.035, for a reason that was not found, so their figure is up to 7% too good.
 
 ## Beside the limit
@@ -85,8 +85,8 @@ Each step ran for 12 s, with a timeout of 8 s, on the cluster that had been thro
 **The fleet breaks between 2,350,000 and 3,000,000 rows/s, and with small pages near 4,300,000.** No node ended, and the served rate kept rising under overload.
 
 - **A few nodes fail first.** The first failed calls name 12 nodes at 3,000,000 rows/s, and three at 4,320,000. Their clients shed calls while the median loop has a fifth to a third of its time left.
-  A cell's five nodes cannot pass load to another cell within seconds.
-- **Pages cost a third of the capacity.** The median machine sends 120 MB/s at 3,000,000 rows/s, through a tunnel on its own cores.
+  The likely reason is that a cell cannot pass load to another within seconds; those nodes were not traced.
+- **Full pages lower the limit by a third or more.** The median machine sends 120 MB/s at 3,000,000 rows/s, through a tunnel on its own cores.
 - **No function dominates.** At the highest load, system calls have 21% of the profile, flushes 14%, applies 14% and reads 13%. The process uses 1.4 of four cores, and the machine is 69% busy.
 - **The generators are a limit too, from the burst on.** They were 73 to 76% busy, and nearly all lost another 17 to 19% to their hosts. A bare echo then takes 16 to 27 ms. So the servers' own limit may be higher, and the multiples of the burst are flattered.
 
@@ -98,8 +98,8 @@ Without a fault, a second's write p99 was 50 to 105 ms, and its longest write 0.
 
 | Fault | The worst second's write p99 | The longest write | Failed calls, all cutoff timeouts |
 |---|---|---|---|
-| Two nodes pause, four times | 120 | 1,516 | 1 |
-| A machine is silent for 8 s, and reboots | 69 | 1,040 | 1 |
+| Two nodes pause, four times | 120 | 1,516 | 2 |
+| A machine is silent for 8 s, and reboots | 69 | 1,040 | 0 |
 | A zone pauses for 18 s: the first 2 s; the rest | 545; 468 | 1,401; **3,604** | 6 |
 | It returns | 161 | 2,474 | 0 |
 | A zone's network is cut for 18 s: the first 5 s; the rest | **704**; 415 | **4,588**; 2,097 | 16 |
@@ -122,17 +122,17 @@ The real 0.13.0 had 0.4 GB per node and 9,000 shards, and its own client offered
 |---|---|---|
 | 1.5 times the rows per core on separate machines, with no worse p99 | **Missed:** 1.24, with a worse p99 | Half of the cells had no primary. The longer ticks double the p99 of `write_batch`, and primaries are the slowest servers. System calls have 38% of the profile. |
 | The burst: no growing backlog | Met on 95 of 96 generators | |
-| No refusal on a healthy generator | **Missed:** 5,202 on two whose own delay was below the median | They name two nodes, of which one had been marked as slow. The clients shed its calls before its leaderships had moved. |
+| No refusal on a healthy generator | **Missed:** 5,202 on two whose own delay was below the median | Their first calls name two nodes, of which one had been marked as slow. Each generator shed its calls within one second. |
 | A p99 within three times the bare commit's | Met: 2.6, on the median generator | |
 | A latest read in 3 / 1.7 echoes | **Missed:** 4.5 / 2.1; 0.13.0 has 4.4 / 1.75 | The bare pattern through a leader already takes 2.7 / 2.4. The rest is ticks. |
 | A write in 4.9 / 2.3 echoes | **Missed:** 7.2 / 2.5; 0.13.0 has 7.3 / 2.4 | The bare commit takes 2.4 / 1.7, and `write_batch` alone 1.9 echoes. |
 | Under 5 transfers per second | **Missed:** 9.7, and 21.5 with clones | Cells gain and lose their primaries: 48 changes in the nodes' logs of 30 s. The clusters were 30 to 80 s old. |
 | Under 30 at the peak | Met: 11, and 19 in the burst | |
 | A lost zone: a p99 of 0.6 s for one second | Met for a pause; **missed** for a cut: 0.70 s | The cut's 1.2 s blur the moment. |
-| Its longest write within 1 s | **Missed:** 1.4 s and 4.6 s | A quorum then needs its slowest machine. Even without a fault the longest write reaches 1.5 s. |
+| Its longest write within 1 s | **Missed:** 3.6 s and 4.6 s | A quorum then needs its slowest machine. Even without a fault the longest write reaches 1.5 s. |
 | Its return is no worse than the outage | Met: 161 and 201 ms, against 468 and 415 | |
 | Service 6 s after a reboot | Met: 5 s | |
-| No cutoff timeout without a fault | Met up to 1,000,000 rows/s; **missed** in the burst, with 6 | At least half came from the slowest generators. |
+| No cutoff timeout without a fault | Met up to 1,000,000 rows/s; **missed** in the burst, with 6 | All came from three generators whose own delay had a p99 of 0.2 to 1.2 s. |
 | 85% of a new cluster's rows per core at 200 GB | **Missed:** 66% | Cold reads, and no cell had a primary yet. Their shares were not separated. |
 
 **Not measured here:** clones at 1,000,000 rows/s, in the burst, under faults and for 0.13.0; session reads; more cross-shard messages; a restart without a reboot; a stall before a failure.
