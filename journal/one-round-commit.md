@@ -50,7 +50,7 @@ The policies alternated each second on a quiet 32-core EPYC virtual machine, wit
 | | One round | 5.38 | | 17.5 | 15.0; **28.5** | 446 |
 
 "Plain write" counts all writes. The poll of the home shard's floors and the urgent decisions use up what the batches save. The share of blocked reads grows with the cluster's rate on each channel, so 120 machines would have about
-ten times that of the first rows. The checker found 47 violations in the run at 100%, which switched between the prototype and the real protocol; they were not traced, and the real protocol alone has none at that share.
+ten times that of the first rows. The checker found 47 violations in the run at 100%, which had eight leader transfers, and the prototype survives none. They were not traced further. A repetition with one transfer had no violation, nor had the real protocol with eleven.
 
 ## What was built instead
 

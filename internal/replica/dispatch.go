@@ -110,7 +110,9 @@ func (replica *Replica) handleRaftMessage(message *Message) {
 			replica.leadership.recordFollowerResponse(message)
 		}
 	case raft.Append, raft.Heartbeat:
-		replica.isLazy = message.hasFlag(flagLazy)
+		if replica.isLazy = message.hasFlag(flagLazy); !replica.isLazy && len(message.Raft.Entries) > 0 {
+			replica.host.recentLeaders.RecordRequest(message.From.GetNode(), replica.host.Loop.GetCycleTime())
+		}
 		if !replica.observeLeaderMessage(message) || replica.host.skipsAppend(message) {
 			return
 		}

@@ -43,6 +43,11 @@ func (queue *syncQueue) requestSync(replica *Replica) {
 	}
 }
 
+// HasDueLeader reports whether a node that uses this one as a prompt follower has sent no request for minSilence.
+func (host *Host) HasDueLeader(minSilence time.Duration) bool {
+	return host.recentLeaders.HasDueLeader(host.Loop.GetCycleTime(), minSilence)
+}
+
 // expectsSync reports whether syncs are so frequent that a lazy append will probably share one.
 func (queue *syncQueue) expectsSync() bool { return queue.host.Loop.GetCycleTime() < queue.busyEndTime }
 

@@ -132,5 +132,10 @@ func (store *Store) GetClientRefusal(id identity.ShardID) string {
 // GetFetchUtilization is replica.Host.GetFetchUtilization.
 func (store *Store) GetFetchUtilization() float64 { return store.host.GetFetchUtilization() }
 
+// HasDueLeader is replica.Host.HasDueLeader.
+func (store *Store) HasDueLeader(minSilence time.Duration) bool {
+	return store.host.HasDueLeader(minSilence)
+}
+
 // HasWaitingReads reports whether a read of any replica waits for a confirmation, an apply or another write.
 func (store *Store) HasWaitingReads() bool { return store.host.HasWaitingReads() }
