@@ -57,3 +57,29 @@ func TestColdGetIsAnsweredAfterItsDirectReads(t *testing.T) {
 	require.Positive(t, leader.store.GetStats().Replicas.FetchRounds)
 	require.False(t, leader.store.HasWaitingReads())
 }
+
+func TestReadExecutesDuringItsConfirmationAndIsAnsweredOnlyAfterIt(t *testing.T) {
+	for _, isConfirmed := range []bool{true, false} {
+		cluster := startTestCluster(t, 5)
+		cluster.put("key", "old")
+		leader := cluster.waitForLeader()
+		leader.process.SetDelegationPeriod(time.Hour)
+		cluster.filterReplicaMessages(func(_, _ *testNode, message *replica.Message, _ []byte) (time.Duration, bool) {
+			return 0, message.Kind != replica.KindConfirmReply && message.Kind != replica.KindNodeConfirmReply
+		})
+		var response *pb.Response
+		leader.process.Post(func() { leader.store.Serve(makeGet("key", 0), func(result *pb.Response) { response = result }) })
+		cluster.put("key", "new")
+		require.Nil(t, response)
+		if !isConfirmed {
+			cluster.connectGroups(cluster.listFollowers())
+			cluster.world.RunFor(10 * time.Second)
+			require.NotNil(t, response.GetError())
+			continue
+		}
+		cluster.world.SetFilter(nil)
+		cluster.world.RunFor(time.Second)
+		require.Equal(t, "old", string(response.GetGet().GetRow().GetValue()))
+		require.False(t, leader.store.HasWaitingReads())
+	}
+}
