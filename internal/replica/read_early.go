@@ -14,10 +14,24 @@ import (
 // maxEarlyReadDelay bounds the held responses: a leader executes nothing early while it has an older unconfirmed round.
 const maxEarlyReadDelay = 10 * time.Millisecond
 
+// earlyPass is the last run of executeEarlyReads. A reply may wait for its end, which must not raise the hedge delay.
+type earlyPass struct {
+	round    uint64
+	duration time.Duration
+}
+
+func (pass earlyPass) getDuration(round uint64) time.Duration {
+	if round != pass.round {
+		return 0
+	}
+	return pass.duration
+}
+
 // executeEarlyReads runs after the requests of the last round have been sent.
 func (confirmer *confirmer) executeEarlyReads() {
 	loop := confirmer.host.Loop
 	now := loop.GetMonotonicTime()
+	defer func() { confirmer.earlyPass = earlyPass{confirmer.GetRound().Number, loop.GetMonotonicTime() - now} }()
 	for _, replica := range confirmer.waitingLeaders.replicas {
 		if replica.isClosed || replica.leadership == nil || replica.leadership.confirmation.isOverdue(now, maxEarlyReadDelay) {
 			continue
