@@ -17,6 +17,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Cheaper writes across shards](cross-shard-cost.md)
 - [One long tick instead of a short one at each hop](arrival-driven-cycles.md)
 - [A cross-shard commit in one round](one-round-commit.md)
+- [Waits that saved nothing](waits-without-a-gain.md)
 
 ## Purges and erasure
 
