@@ -49,6 +49,22 @@ func (run *auditRun) runToEnd(write *writeRecord) *writeRecord {
 	return write
 }
 
+// repeatOldWrite retries a write whose ID may have expired. It gets its first result, or is refused.
+func (run *auditRun) repeatOldWrite(write *writeRecord) {
+	var result writeResult
+	var isExpired bool
+	err := run.retryUntilSuccess(callTimeout, func() (err error) {
+		result, err = run.attemptWrite(write.request, attemptTimeout)
+		if isExpired = getFailure(err).GetCode() == pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED; isExpired {
+			run.countEvents("retries with an expired ID", 1)
+			return nil
+		}
+		return err
+	})
+	run.checkPromise(promiseRetries, isExpired || err == nil && result == write.writeResult,
+		"late retry of write %d: expected %+v or REQUEST_EXPIRED, actual %+v and %v", write.id, write.writeResult, result, err)
+}
+
 // auditErasure stores three values on random shards, and overwrites, deletes and purges one each.
 // Once the purge is reported erased, no file may hold any, even after a retry of their write.
 // It returns the time that the report took.
@@ -90,7 +106,11 @@ func (run *auditRun) auditErasure(age time.Duration) time.Duration {
 		return err
 	})
 	elapsed := time.Since(commitTime)
-	run.repeatWrite(put, put.request)
+	if run.record.getTime()-put.startTime < requestIDLifetime-callTimeout {
+		run.repeatWrite(put, put.request)
+	} else {
+		run.repeatOldWrite(put)
+	}
 	var paths []string
 	for _, searched := range run.nodes {
 		// An old copy that is restored after the commit brings the values back, as docs/runbook.md says.

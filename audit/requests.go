@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	attemptTimeout = time.Second
+	attemptTimeout    = time.Second
+	requestIDLifetime = 10 * time.Minute
 	// callTimeout outlasts every fault with its recovery.
 	callTimeout = recoveryTimeout + 30*time.Second
 )
