@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -42,8 +41,7 @@ type faultyFS struct {
 	env.FS
 	faults        *Faults
 	dataDirectory string
-	// capacityMutex makes the check of the capacity and the write that it permits atomic.
-	capacityMutex sync.Mutex
+	space         usedSpace
 	// unsynced maps a path to its *unsyncedWrites.
 	unsynced sync.Map
 }
@@ -86,6 +84,7 @@ func (system *faultyFS) Create(path string) (env.File, error) {
 		return nil, err
 	}
 	system.unsynced.Delete(path)
+	defer system.trackSizes(path)()
 	return system.wrapFile(path, system.FS.Create)
 }
 
@@ -98,6 +97,7 @@ func (system *faultyFS) Remove(path string) error {
 		return err
 	}
 	system.unsynced.Delete(path)
+	defer system.trackSizes(path)()
 	return system.FS.Remove(path)
 }
 
@@ -109,6 +109,7 @@ func (system *faultyFS) Rename(oldPath, newPath string) error {
 	if writes, found := system.unsynced.LoadAndDelete(oldPath); found {
 		system.unsynced.Store(newPath, writes)
 	}
+	defer system.trackSizes(oldPath, newPath)()
 	return system.FS.Rename(oldPath, newPath)
 }
 
@@ -117,25 +118,6 @@ func (system *faultyFS) SyncDirectory(directory string) error {
 		return err
 	}
 	return system.FS.SyncDirectory(directory)
-}
-
-func (system *faultyFS) GetDiskUsage(directory string) (env.DiskUsage, error) {
-	usage, err := system.FS.GetDiskUsage(directory)
-	if capacityBytes := system.faults.CapacityBytes.Load(); capacityBytes > 0 {
-		usage.TotalBytes, usage.AvailableBytes = uint64(capacityBytes), uint64(max(0, capacityBytes-measureDirectory(system.dataDirectory)))
-	}
-	return usage, err
-}
-
-// measureDirectory returns the total size of the files under directory, skipping those that vanish.
-func measureDirectory(directory string) (byteCount int64) {
-	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil && !info.IsDir() {
-			byteCount += info.Size()
-		}
-		return nil
-	})
-	return byteCount
 }
 
 type faultyFile struct {
@@ -186,28 +168,6 @@ func (file faultyFile) PunchHole(offset, length int64) error {
 		return err
 	}
 	return file.File.PunchHole(offset, length)
-}
-
-// limitedFile refuses a write that would grow the data directory beyond Faults.CapacityBytes.
-type limitedFile struct {
-	env.File
-	system *faultyFS
-}
-
-func (file limitedFile) WriteAt(data []byte, offset int64) (int, error) {
-	system := file.system
-	if capacityBytes := system.faults.CapacityBytes.Load(); capacityBytes > 0 {
-		system.capacityMutex.Lock()
-		defer system.capacityMutex.Unlock()
-		size, err := file.GetSize()
-		if err != nil {
-			return 0, err
-		}
-		if growth := offset + int64(len(data)) - size; growth > 0 && measureDirectory(system.dataDirectory)+growth > capacityBytes {
-			return 0, fmt.Errorf("injected capacity of %d bytes: %w", capacityBytes, syscall.ENOSPC)
-		}
-	}
-	return file.File.WriteAt(data, offset)
 }
 
 // bufferedFile holds its writes in memory until it is synced or truncated.

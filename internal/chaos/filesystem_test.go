@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/osfs"
 )
 
@@ -49,5 +50,39 @@ func TestFileFaults(t *testing.T) {
 	require.ErrorIs(t, file.Sync(), syscall.ENOSPC)
 	requireContent("abXYZ", "abcd")
 	system.faults.Clear()
+	require.NoError(t, file.Close())
+}
+
+func TestCapacityCountsEveryChangeOfSize(t *testing.T) {
+	directory := t.TempDir()
+	system := &faultyFS{FS: osfs.New(), faults: &Faults{}, dataDirectory: directory}
+	file, err := system.Create(filepath.Join(directory, "file"))
+	require.NoError(t, err)
+	growFile := func(size int64) error {
+		_, err := file.WriteAt([]byte{1}, size-1)
+		return err
+	}
+	system.faults.CapacityBytes.Store(100)
+	require.NoError(t, growFile(10))
+	require.NoError(t, system.ResizeBallast(directory, 50))
+	require.ErrorIs(t, growFile(51), syscall.ENOSPC)
+	require.NoError(t, growFile(50))
+	require.NoError(t, system.ResizeBallast(directory, 0))
+	require.NoError(t, growFile(51))
+	require.NoError(t, file.Truncate(100))
+	require.ErrorIs(t, growFile(101), syscall.ENOSPC)
+	require.NoError(t, file.Truncate(0))
+	require.NoError(t, growFile(1))
+	requireAvailableBytes := func(expected int) {
+		usage, err := system.GetDiskUsage(directory)
+		require.NoError(t, err)
+		require.EqualValues(t, expected, usage.AvailableBytes)
+	}
+	requireAvailableBytes(99)
+	require.NoError(t, system.ResizeBallast(directory, 50))
+	require.NoError(t, system.Rename(filepath.Join(directory, "file"), filepath.Join(directory, env.BallastFileName)))
+	requireAvailableBytes(99)
+	require.NoError(t, system.Remove(filepath.Join(directory, env.BallastFileName)))
+	requireAvailableBytes(100)
 	require.NoError(t, file.Close())
 }

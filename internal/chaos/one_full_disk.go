@@ -3,10 +3,12 @@ package chaos
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/env"
 )
 
 func init() {
@@ -26,7 +28,9 @@ func runOneFullDisk(harness *Harness) {
 	full, window := harness.FindHottestLeader(), harness.Runner.StartWindow()
 	harness.PrintProgress("keeping node %d below its reserve, as another program might", full.ID)
 	elapsed := harness.WaitUntil("the full node has no replica", recoveryTimeout, func() error {
-		harness.GetFaults(full).CapacityBytes.Store(measureDirectory(full.DataDirectory) * 20 / 19)
+		// The node counts its ballast as free space. With a twentieth of the disk besides, it would often be above its reserve.
+		usedBytes, ballastBytes := measureDirectory(full.DataDirectory), measureDirectory(filepath.Join(full.DataDirectory, env.BallastFileName))
+		harness.GetFaults(full).CapacityBytes.Store(max(usedBytes, (usedBytes-ballastBytes)*20/19))
 		routes, err := harness.Client.GetRoutes(harness.Context)
 		for _, route := range routes.GetRoutes() {
 			if route.Shard.FindReplica(full.ID) != nil {
