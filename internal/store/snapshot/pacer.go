@@ -16,8 +16,8 @@ const (
 	increaseDivisor, minRateIncrease = 16, 8 << 20
 	// Until the first raised latency, it rises by 1/initialIncreaseDivisor.
 	initialIncreaseDivisor = 4
-	// A latency is raised once it exceeds its reference by a half, plus latencyMargin.
-	latencyMargin = time.Millisecond
+	// A latency is raised once it exceeds its reference by a half, plus latencyMargin, which is above the jitter of an idle machine.
+	latencyMargin = 3 * time.Millisecond
 	// After referenceLifetime without a chunk, the latencies are again those without snapshots.
 	referenceLifetime = 10 * time.Second
 )
