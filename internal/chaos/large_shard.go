@@ -40,25 +40,39 @@ func runLargeShard(harness *Harness) {
 	order := harness.Random.Perm(run.unitCount)
 	run.fillUnits(run.shard, slices.Sorted(slices.Values(order)))
 	harness.RecordMetric("table_mib", harness.SumCounter("store_engine_table_bytes", harness.Cluster.Nodes[0])/(1<<20))
-	plainWarm, plainCold := run.timeScan(run.shard, client.ScanOptions{}), run.timeScanAfterRestart()
+	run.restartAllNodes()
+	plain := run.timeFirstScans()
 
 	const keptUnitCount = 100
 	deleted := slices.DeleteFunc(order, func(unit int) bool { return unit%(run.unitCount/keptUnitCount) == 0 })
 	run.deleteDuringCheckpoints(deleted[:len(deleted)/2])
 	run.promoteWithBacklog(deleted[len(deleted)/2:])
-	run.reportRatio("after_promotion", plainCold, run.timeScan(run.shard, client.ScanOptions{}))
-	run.reportRatio("repeated", plainWarm, run.timeScan(run.shard, client.ScanOptions{Reverse: true}))
-	harness.RestoreCluster()
-	run.reportRatio("after_restart", plainCold, run.timeScanAfterRestart())
+	run.compareFirstScans("after_promotion", plain)
+	harness.Sleep(selectSize(harness, 3*time.Second, 0))
+	run.compareFirstScans("later", plain)
+	run.restartAllNodes()
+	run.compareFirstScans("after_restart", plain)
 	run.requireRowCount()
 }
 
-func (run *largeShard) timeScanAfterRestart() time.Duration {
+// restartAllNodes waits for the election with a get, which uses no visibility index.
+func (run *largeShard) restartAllNodes() {
+	run.RestoreCluster()
 	run.KillNodes(run.Cluster.Nodes...)
 	run.RestoreCluster()
 	_, err := run.Client.Get(run.Context, run.shard.getKey(0), client.ReadOptions{})
 	run.RequireNoError(err, "get a row")
-	return run.timeScan(run.shard, client.ScanOptions{})
+}
+
+// timeFirstScans reads a page from each end of the shard.
+func (run *largeShard) timeFirstScans() [2]time.Duration {
+	return [2]time.Duration{run.timeScan(run.shard, client.ScanOptions{}), run.timeScan(run.shard, client.ScanOptions{Reverse: true})}
+}
+
+func (run *largeShard) compareFirstScans(phase string, plain [2]time.Duration) {
+	actual := run.timeFirstScans()
+	run.reportRatio(phase+"_forward", plain[0], actual[0])
+	run.reportRatio(phase+"_reverse", plain[1], actual[1])
 }
 
 // deleteUnits follows each batch of deletes with 512 KiB outside the shard's pattern.
