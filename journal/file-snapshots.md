@@ -48,14 +48,28 @@ The time is that of the whole command, with the rise of the rate. The CPU time i
 
 *The host was contended in that round. Without a move, the other rounds had 13 to 17; 5 to 9 ms. The larger chunks saved 10% of a whole run's CPU time, which is outside the other variant's range.
 
-**Both targets are missed:** 400 MB/s and 3 CPU s per GB. The p99 does not move.
+**Both targets were missed:** 400 MB/s and 3 CPU s per GB. The p99 does not move.
 
 - **The pacer is the limit, and I had assumed that the copy was.** Tables alone were no faster than merged rows. A chunk of 256 KiB takes about 0.2 ms to read and 0.25 ms to write, which permits 1 GB/s.
-  A trace showed the rate halved by one late timer, twice because two steps read the same sample, and then 3 s of linear recovery. What holds it below `--snapshot-rate` now was not traced.
+  A trace showed the rate halved by one late timer, twice because two steps read the same sample, and then 3 s of linear recovery.
   A repair runs up to eight transfers from several senders, each with its own pacer; that was not measured.
 - **The CPU time has no single cause.** In a profile with chunks of 256 KiB, about 20% were thread switches, 14% the two file operations, 10% the sockets, 8% copies,
   12% allocation and garbage collection, and 9% seven CRC passes. Each chunk is allocated four times. Going lower needs a connection of its own, which workers read and write with reused buffers.
 - On separate machines a move reached 170 MB/s, which was about their link's limit. That run had the first pacer; the new one has not run on a saturated link.
+
+### Fewer copies, and a wider margin
+
+The sender now reuses its chunks, neither end of the call copies their data, and a socket write has 128 KiB of it instead of 32. On the same kind of machine, with shards of 1.8 and 2.4 GB:
+
+| Variant | MB/s at 10,000 rows/s | MB/s without load | CPU s per GB | Write; read p99 in ms |
+|---|---|---|---|---|
+| Those changes, and a rate that starts to rise by a quarter per step | 276, 233 | 346, 306 | 3.5, 3.4, and 4.4 for the smaller shard | 16 to 17; 6 |
+| The same without any slowdown, below `--snapshot-rate` | 396, 447 | 388 | 3.8 | 17; 6 |
+
+Without a move, the p99 was 16.5; 5.7. The first three changes alone, alternating on a busy machine, lowered a move's CPU time from 4.2 to 5.2 s to 3.1 to 4.0 s.
+
+A trace showed what held the rate: the reference latency was 1 ms, so a late timer of 1.5 ms counted as congestion in a tenth of the steps. The margin is now 3 ms. With it, the rate on one machine was not measured again; the second row is its upper bound.
+**The CPU target stays missed.** What remains is seven CRC passes, the receiver's allocation and two copies, the sockets and the thread switches.
 
 A rolling upgrade from 0.13.0 on real processes moved a shard while the releases were mixed, before the finalization and after it. Tables were sent only after it, and `verify` passed each time.
 

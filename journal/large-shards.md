@@ -40,6 +40,19 @@ Without an operation, the p99 of writes and reads was 19 and 15 ms, or 25 and 21
 No run had a wrong answer or a failed call. In a separate upgrade from 0.13.0, four idle shards of about 60 MiB became one within a minute of the finalization. After a few seconds of load they did not merge within three minutes, presumably because a peak rate takes that long to decay.
 An upgraded cluster now has [a rule of its own](consolidation.md), and a restore [ships tables](restored-tables.md).
 
+## The three limits on a shard of 3 GB
+
+`tidemark-chaos run large-shard` writes 3 million rows of 1 KiB into one shard, and hides all but 3,000 with 100,000 range deletes. It ran twice on a quiet machine with 32 cores: on its disk, and in memory.
+
+| Limit | Result |
+|---|---|
+| No half of a delete in a checkpoint | Held. Two followers crashed twice within checkpoints or compactions during the first 50,000 deletes. The replicas' digests were equal, and the row counts those of the model. |
+| A promotion with 50,000 unapplied deletes, here with 250 MiB of puts, in 10 s | 1.7 and 2.0 s. The scenario's own limit is 2 s. |
+| A first read at most ten times slower | **Missed at the shard's far end:** 22 and 13 ms just after the promotion, or 17 and 8.5 times a plain read. At its start, 1 ms. |
+
+The miss is [an open bug](bugs/large-span-outruns-index.md): a promotion waits for 16 steps of indexing per tombstone, and here each hides 30 rows. With values of 256 bytes on a busy machine, the far end took 14 ms after the promotion,
+1.4 ms three seconds later, and 22 ms after a restart of all nodes, against 0.6 ms. So the scenario fails, and keeps its limit.
+
 ## What remains
 
 - A merge logs its rows. Both shards usually share a cell, so each replica could adopt its own copy of the source's tables, once all have applied the freeze. That would cost nothing.

@@ -26,3 +26,7 @@ Eight transfers without pacing were not run, nor was a slow link.
 
 With [table files](file-snapshots.md#results), this pacer became the limit. A raised latency now takes a quarter of the rate, and only each one that follows it a half. The rate rises by a sixteenth, or at least 8 MiB/s.
 With one slow sample a second, `TestRateFollowsTheLatency` had 93 MiB/s, and now has over 420.
+
+## On 21 machines
+
+The question for separate machines: does the foreground p99 at most double while a node is replaced, with [the wider margin](file-snapshots.md#fewer-copies-and-a-wider-margin), and during a [consolidation](consolidation.md)?
