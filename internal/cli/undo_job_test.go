@@ -106,3 +106,19 @@ func TestImportUndoesManyPurgesInFewJobs(t *testing.T) {
 	require.Equal(t, 2, strings.Count(readTestFile(t, cluster.Nodes[0].LogPath), "undo committed"))
 	require.Empty(t, runner.listUndoRecords())
 }
+
+func TestUndoUnderARateLimitShowsItsProgressAndNoFailure(t *testing.T) {
+	t.Parallel()
+	cluster := startTenantCluster(t, "read,write,range-delete", "a/")
+	cluster.exportRows("a/", 600)
+	cluster.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--name", "mistake", "--yes")
+	results := cluster.startLimitedUndo("mistake")
+	cluster.waitUntil(func() bool { return cluster.listUndoRecords()[0].Loaded > 0 })
+	for range 5 {
+		listed := cluster.listUndoRecords()[0]
+		require.Less(t, listed.Loaded, uint64(600))
+		require.Empty(t, listed.Failure)
+	}
+	cluster.removeUndoLimit()
+	require.Equal(t, exitSuccess, (<-results).exitCode)
+}

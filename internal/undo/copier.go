@@ -2,6 +2,7 @@ package undo
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -198,7 +199,11 @@ func (copier *copier) retry(worker task, attempt func() error) error {
 		if err == nil {
 			return nil
 		}
-		copier.runner.recordFailure(err)
+		if failure, _ := errors.AsType[*pb.Error](err); failure.GetIsRateLimited() { // That only paces the job.
+			copier.runner.recordFailure(nil)
+		} else {
+			copier.runner.recordFailure(err)
+		}
 		delay = getRetryDelay(delay, err)
 	}
 	return copier.err
@@ -206,6 +211,15 @@ func (copier *copier) retry(worker task, attempt func() error) error {
 
 func (copier *copier) recordProgress(part *shardPart, counts []uint64) {
 	part.counts, copier.runner.failure = addCounts(part.counts, counts), nil
+}
+
+// sumCounts adds the parts that the cursor has not passed to the job's counts.
+func (copier *copier) sumCounts() []uint64 {
+	totals := slices.Clone(copier.job.Undo.ResultCounts)
+	for _, part := range copier.parts {
+		totals = addCounts(totals, part.counts)
+	}
+	return totals
 }
 
 func addCounts(totals, counts []uint64) []uint64 {
@@ -227,7 +241,8 @@ func (copier *copier) copyHistoryPart(worker task, part *shardPart, purge *pb.Pu
 			}
 			rows = append(rows, slices.DeleteFunc(page.Rows, func(row *pb.Row) bool { return !purge.HasRemoved(row.Key, row.Timestamp) })...)
 			remaining, byteCount = page.RemainingSpan, byteCount+page.SizeVT()
-			if len(rows) >= chunkRowCount || byteCount >= chunkBytes || remaining == nil && index == len(part.spans)-1 {
+			// Only the last pages of short spans share a chunk.
+			if remaining != nil || len(rows) >= chunkRowCount || byteCount >= chunkBytes || index == len(part.spans)-1 {
 				if err := copier.loadRows(worker, part, load, rows); err != nil {
 					return err
 				}

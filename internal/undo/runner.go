@@ -21,6 +21,8 @@ type runner struct {
 	id string
 	// failure is that of the last attempt. It is nil after any progress.
 	failure *pb.Error
+	// copier is nil unless rows are being copied.
+	copier *copier
 	// state is the last one that the runner has read, first at the monotonic time stateTime.
 	state     pb.UndoState
 	stateTime time.Duration
@@ -86,7 +88,9 @@ func (runner *runner) advanceJob() error {
 	case waitsForClient:
 		return nil
 	case runner.state == pb.UndoState_UNDO_STATE_LOADING:
-		return runInOrder(newCopier(runner, job).copyRows, func() error { return runner.replaceFailingJobs(job) },
+		runner.copier = newCopier(runner, job)
+		defer func() { runner.copier = nil }()
+		return runInOrder(runner.copier.copyRows, func() error { return runner.replaceFailingJobs(job) },
 			func() error { return runner.endJob(job, pb.UndoState_UNDO_STATE_DONE) })
 	case runner.Loop.GetMonotonicTime()-runner.stateTime < policyStopDelay:
 		return nil

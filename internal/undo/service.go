@@ -29,10 +29,10 @@ import (
 	"github.com/wilvane/tidemark/internal/version"
 )
 
-const failureCallTimeout = time.Second
+const progressCallTimeout = time.Second
 
-// failureMethod asks the directory's leader for Undo.failure.
-var failureMethod = rpc.NewMethod[pb.GetUndoRequest, pb.Undo](180)
+// progressMethod asks the directory's leader for Undo.failure, and for the counts that it has not stored.
+var progressMethod = rpc.NewMethod[pb.GetUndoRequest, pb.Undo](180)
 
 // Options configures a Service.
 type Options struct {
@@ -69,7 +69,7 @@ type task struct {
 func New(options Options) *Service {
 	service := &Service{Options: options, tasks: coroutine.NewGroup(options.Loop), runners: map[string]*runner{}}
 	options.Purges.Holds.OnUndoHold = service.startRunner
-	failureMethod.Handle(options.Endpoint, service.handleFailureRequest)
+	progressMethod.Handle(options.Endpoint, service.handleProgressRequest)
 	return service
 }
 
@@ -218,12 +218,14 @@ func (task task) describeJob(user, id string) (*pb.Undo, error) {
 		return job.Undo, nil
 	}
 	err = task.AwaitCall(func(done func(*pb.Error)) {
-		failureMethod.Call(task.Endpoint, task.Directory.GetLeader(), &pb.GetUndoRequest{Id: id}, failureCallTimeout, func(response *pb.Undo, err error) {
+		progressMethod.Call(task.Endpoint, task.Directory.GetLeader(), &pb.GetUndoRequest{Id: id}, progressCallTimeout, func(response *pb.Undo, err error) {
 			if err != nil {
 				done(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the directory's leader does not answer: %v", err))
-			} else {
-				done(response.Failure)
+				return
+			} else if len(response.ResultCounts) > 0 {
+				job.Undo.ResultCounts = response.ResultCounts
 			}
+			done(response.Failure)
 		})
 	})
 	if job.Undo.Failure = convertError(err); err != nil && job.Undo.Principal != user && !task.hasLevel(user, security.LevelAdmin) {
@@ -232,11 +234,14 @@ func (task task) describeJob(user, id string) (*pb.Undo, error) {
 	return job.Undo, nil
 }
 
-func (service *Service) handleFailureRequest(_ identity.NodeID, request *pb.GetUndoRequest, respond func(*pb.Undo)) {
-	if running := service.runners[request.Id]; running != nil {
-		respond(&pb.Undo{Failure: running.failure})
-	} else {
+func (service *Service) handleProgressRequest(_ identity.NodeID, request *pb.GetUndoRequest, respond func(*pb.Undo)) {
+	switch running := service.runners[request.Id]; {
+	case running == nil:
 		respond(&pb.Undo{Failure: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the directory's leader has no hold of the job")})
+	case running.copier == nil:
+		respond(&pb.Undo{Failure: running.failure})
+	default:
+		respond(&pb.Undo{Failure: running.failure, ResultCounts: running.copier.sumCounts()})
 	}
 }
 

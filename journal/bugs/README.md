@@ -519,6 +519,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A Python call failed on a link with a round trip of over 4 s](python-slow-link.md) | fixed |
 | [An applied Python write raised TypeError](python-type-error.md) | fixed |
 | [A shard that had no quorum for longer than `--history` left a gap in the backups](quorum-loss-leaves-backup-gap.md) | fixed |
+| [`purge undo` gave up on a job that a rate limit was pacing](rate-limit-fails-undo-command.md) | fixed |
 | [A tenant at its rate limit fires the alert for overload](rate-limit-overload-alert.md) | fixed |
 | [A tenant stops the cluster's backup by taking the name of its hold](reader-takes-backup-hold-name.md) | fixed |
 | [An overdue receipt named every node, although only one kept restarting](receipt-blames-every-node.md) | fixed |

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -118,7 +119,7 @@ func (importer *Importer) commitJob(ctx context.Context, request *pb.UndoRequest
 	return undo, nil
 }
 
-// waitForJob returns the last state of a committed job. It fails once the job is refused a step, or has failed for FailureTimeout.
+// waitForJob returns the last state of a committed job. It fails once the job is refused a step, or has failed without progress for FailureTimeout.
 func (importer *Importer) waitForJob(ctx context.Context, undo *pb.Undo) (*pb.Undo, error) {
 	progressTime := time.Now()
 	for delay := minPollInterval; !undo.HasEnded(); delay = min(2*delay, maxPollInterval) {
@@ -132,11 +133,13 @@ func (importer *Importer) waitForJob(ctx context.Context, undo *pb.Undo) (*pb.Un
 			return undo, errors.New("a recovery has lost the undo")
 		}
 		var progress Progress
+		hasAdvanced := !slices.Equal(current.ResultCounts, undo.ResultCounts)
 		undo = current
 		progress.AddResultCounts(undo.ResultCounts)
-		if importer.OnProgress(progress); undo.Failure == nil {
+		if importer.OnProgress(progress); undo.Failure == nil || hasAdvanced {
 			progressTime = time.Now()
-		} else if undo.Failure.Code != pb.ErrorCode_ERROR_CODE_UNAVAILABLE || time.Since(progressTime) > importer.FailureTimeout {
+		}
+		if undo.Failure != nil && (undo.Failure.Code != pb.ErrorCode_ERROR_CODE_UNAVAILABLE || time.Since(progressTime) > importer.FailureTimeout) {
 			return undo, undo.Failure
 		}
 	}
