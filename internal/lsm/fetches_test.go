@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"syscall"
@@ -211,4 +212,40 @@ func TestManyColdReadsBoundTheirDiskRequestsAndMemory(t *testing.T) {
 	}
 	_, err = shard.requirePage(ReadCached, &Fetches{}, 15_000, false)
 	require.NoError(t, err)
+}
+
+func TestNewestPageOfManySmallRunsTakesFewRounds(t *testing.T) {
+	const runCount, rowsPerRun, channelCount = 8, 40, 5
+	shard := &fetchingFixture{fixture: newFixture(t)}
+	shard.fs.HasNoResidentPages = true
+	shard.fs.RunDirectRead = func(read, done func()) { shard.pending = append(shard.pending, read, done) }
+	for sequence := range runCount * rowsPerRun {
+		for channel := range channelCount {
+			shard.putKeys(hlc.Timestamp(1+sequence), fmt.Sprintf("channel %d/message %06d", channel, sequence))
+		}
+		if (sequence+1)%rowsPerRun == 0 {
+			shard.publishCheckpoint(0)
+		}
+	}
+	readPage := func(channel, end, limit int) (roundCount, requestCount int) {
+		var fetches Fetches
+		defer fetches.Release()
+		shard.fs.SetInjector(func(memfs.Operation, string) error { requestCount++; return nil })
+		span, rowCount := makeSpan(fmt.Sprintf("channel %d/", channel), fmt.Sprintf("channel %d/message %06d", channel, end)), 0
+		roundCount, err := shard.repeatRead(ReadCached, &fetches, func(view *View) error {
+			rowCount = 0
+			return view.Scan(span, 1000, true, func(key, _ []byte, _ hlc.Timestamp) bool {
+				rowCount++
+				require.Equal(t, fmt.Sprintf("channel %d/message %06d", channel, end-rowCount), string(key))
+				return rowCount < limit
+			})
+		})
+		require.NoError(t, err)
+		require.Equal(t, limit, rowCount)
+		return roundCount, requestCount
+	}
+	_, requestCount := readPage(1, 3*rowsPerRun+20, 10)
+	require.Equal(t, 1, requestCount, "the indexes show which run has an older page")
+	roundCount, _ := readPage(3, runCount*rowsPerRun, runCount*rowsPerRun)
+	require.Equal(t, 2, roundCount)
 }

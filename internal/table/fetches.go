@@ -42,6 +42,13 @@ type fetch struct {
 // HasUnstarted reports whether an attempt has recorded an extent since the last FetchQueue.AddFetches.
 func (fetches *Fetches) HasUnstarted() bool { return len(fetches.extents) > fetches.startedCount }
 
+func (fetches *Fetches) sumUnstartedBytes() (byteCount int64) {
+	for _, request := range fetches.extents[fetches.startedCount:] {
+		byteCount += request.extent.length
+	}
+	return byteCount
+}
+
 // hasStarted accepts nil.
 func (fetches *Fetches) hasStarted() bool { return fetches != nil && fetches.startedCount > 0 }
 

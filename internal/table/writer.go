@@ -113,7 +113,9 @@ func (writer *Writer) Add(entry *Entry) error {
 		writer.finishDataBlock()
 	}
 	writer.observeEntry(entry)
-	writer.records = entry.AppendRecord(writer.records)
+	if writer.records = entry.AppendRecord(writer.records); writer.compression == CompressionFast {
+		writer.gaps.observeRecords(writer.records, entry.Key, youngSequenceBytes)
+	}
 	return writer.err
 }
 
