@@ -114,6 +114,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [A cache of repeated scans](page-cache.md)
 - [Cached pages that are compressed once](compressed-pages.md)
 - [Cold reads and fan-in](cold-reads.md)
+- [Cold reads without a thread](direct-reads.md)
 - [Multi-get, counts and usage](multi-get-and-usage.md)
 
 ## Storage
