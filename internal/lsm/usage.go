@@ -15,6 +15,8 @@ const (
 	minUsageBlockCount, maxUsageBlockCount = 256, 2048
 	minTableBlockCount                     = 16
 	exactLookupCount                       = 512
+	// maxUsageIntervalCount bounds the tombstones that are compared with one table.
+	maxUsageIntervalCount = 1024
 )
 
 // EstimateUsage estimates the number of current rows in span, and the size of their keys and values.
@@ -54,13 +56,37 @@ func (view *View) sampleUsage(span keyspan.Span, blockCount int) (*usageSample, 
 		run = clipRun(run, span)
 		for _, live := range run {
 			sample.span = span.Intersect(live.span)
-			err := live.file.Table.SampleEntries([]keyspan.Span{sample.span}, max(blockCount/len(run), minTableBlockCount), sample.addEntry)
+			spans := []keyspan.Span{sample.span}
+			if blockCount > minUsageBlockCount {
+				spans = sample.listUnhiddenSpans(live.file.MaxTimestamp)
+			}
+			err := live.file.Table.SampleEntries(spans, max(blockCount/len(run), minTableBlockCount), sample.addEntry)
 			if err = cmp.Or(err, sample.err); err != nil {
 				return sample, err
 			}
 		}
 	}
 	return sample, nil
+}
+
+// listUnhiddenSpans returns sample.span without the first parts in which tombstones hide every version through maxTimestamp.
+func (sample *usageSample) listUnhiddenSpans(maxTimestamp hlc.Timestamp) (spans []keyspan.Span) {
+	rest := sample.span
+	for count := 0; count < maxUsageIntervalCount && !rest.IsEmpty(); count++ {
+		isHidden := tombstone.CoversVersion(sample.tombstones.Seek(rest.Start), maxTimestamp)
+		part := sample.tombstones.GetInterval().Intersect(rest)
+		if !isHidden {
+			spans = append(spans, part)
+		}
+		if part.IsUnbounded() {
+			return spans
+		}
+		rest.Start = part.End
+	}
+	if rest.IsEmpty() {
+		return spans
+	}
+	return append(spans, rest)
 }
 
 func (sample *usageSample) addEntry(entry *table.Entry, weight float64) bool {
