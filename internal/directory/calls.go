@@ -16,6 +16,9 @@ const (
 	callTimeout = 10 * time.Second
 	// After this many failures, half of the attempts ask a random node where the directory went.
 	knownReplicaAttemptCount = 6
+	// reportRetrySpacing is the mean time between the repeated reports of all nodes together. Unspaced, those of 1,000 nodes saturate
+	// the directory's voters, so that no leader lasts.
+	reportRetrySpacing = time.Millisecond
 )
 
 var (
@@ -38,6 +41,8 @@ type leaderCall struct {
 	directory *Directory
 	deadline  time.Duration
 	retry     routing.Retry
+	// minBackoff applies to the next retry.
+	minBackoff time.Duration
 }
 
 func (directory *Directory) newLeaderCall(timeout time.Duration) *leaderCall {
@@ -48,7 +53,8 @@ func (directory *Directory) newLeaderCall(timeout time.Duration) *leaderCall {
 func (call *leaderCall) scheduleRetry(failure *pb.Error, attempt func()) bool {
 	options := &call.directory.options
 	call.retry.RecordFailure(failure)
-	backoff := call.retry.GetBackoff(call.retry.GetRoute(), options.Random.Float64())
+	jitter := options.Random.Float64()
+	backoff := max(call.retry.GetBackoff(call.retry.GetRoute(), jitter), time.Duration((0.5+jitter)*float64(call.minBackoff)))
 	if options.Loop.GetMonotonicTime()+backoff > call.deadline {
 		return false
 	}
@@ -61,7 +67,11 @@ func (directory *Directory) callService(request *directorypb.ServiceRequest, tim
 	call, router, endpoint := directory.newLeaderCall(timeout), directory.options.Router, directory.options.Endpoint
 	findSegment := func() routing.Segment { return directory.options.SystemRoutes.FindSegment(nil) }
 	var makeAttempt func()
+	var attemptedRoute *pb.Route
 	handleFailure := func(failure *pb.Error) {
+		if request.Report != nil {
+			call.minBackoff = directory.getMinReportBackoff(attemptedRoute, findSegment().Route)
+		}
 		directory.search.retry.RecordFailure(failure)
 		directory.search.failureCount++
 		if !call.scheduleRetry(failure, makeAttempt) {
@@ -74,7 +84,8 @@ func (directory *Directory) callService(request *directorypb.ServiceRequest, tim
 		if isRelay {
 			method = relayMethod
 		}
-		attempt := &routing.Attempt{Node: node, Route: findSegment().Route, FindSegment: findSegment, Withdraw: handleFailure}
+		attemptedRoute = findSegment().Route
+		attempt := &routing.Attempt{Node: node, Route: attemptedRoute, FindSegment: findSegment, Withdraw: handleFailure}
 		router.Watch(attempt)
 		router.BeginRequest(node)
 		method.Call(endpoint, node, request, routing.AttemptTimeout, func(response *directorypb.ServiceResponse, err error) {
@@ -94,6 +105,14 @@ func (directory *Directory) callService(request *directorypb.ServiceRequest, tim
 		})
 	}
 	makeAttempt()
+}
+
+// getMinReportBackoff is zero only if the directory's route has got a new leader since the failed attempt.
+func (directory *Directory) getMinReportBackoff(attempted, current *pb.Route) time.Duration {
+	if leader := current.GetLeaderNodeId(); leader != 0 && leader != attempted.GetLeaderNodeId() {
+		return 0
+	}
+	return time.Duration(len(directory.catalog.GetNodeIDs())) * reportRetrySpacing
 }
 
 // serviceSearch is the state of a node's search for the service. It outlasts a call, because the
