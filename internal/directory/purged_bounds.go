@@ -30,7 +30,7 @@ type boundEraser struct {
 	// limits is at most the watermarks of the files at the last updateLimits, so a purge that has marked a bound since is above it.
 	limits watermark.Map
 	// lastRecord is the cluster record at the last updateLimits.
-	lastRecord *directorypb.ClusterRecord
+	lastRecord clusterWatermarks
 	// isOutdated is set if a replica may have merged since.
 	isOutdated bool
 	// requestedTimestamp and erasedThrough are the fields of Report.
@@ -68,7 +68,21 @@ type boundPass struct {
 	previousProgress map[boundKey]*boundProgress
 	targets          scheduler.EarlyTargets
 	needsCleanup     bool
-	cluster          watermark.Map
+	record           clusterWatermarks
+}
+
+// clusterWatermarks is a cluster record with its decoded maps. They can have thousands of spans, and a node hundreds of bounds.
+type clusterWatermarks struct {
+	cluster        *directorypb.ClusterRecord
+	marks, reached watermark.Map
+}
+
+func (eraser *boundEraser) decodeClusterWatermarks() clusterWatermarks {
+	cluster := eraser.catalog.GetCluster()
+	if cluster == eraser.lastRecord.cluster {
+		return eraser.lastRecord
+	}
+	return clusterWatermarks{cluster, cluster.GetWatermarkMap(), cluster.GetReachedMap()}
 }
 
 // refreshLimits follows each feed, and returns the watermarks of the purged bounds.
@@ -90,7 +104,7 @@ func (eraser *boundEraser) updateLimits() {
 	pass := &boundPass{
 		boundEraser: eraser, builder: watermark.NewBuilder(store.Erasure.GetTarget(eraser.options.Clock.GetPhysicalTime())),
 		previousProgress: eraser.progress, targets: scheduler.EarlyTargets{Shards: map[identity.ShardID]hlc.Timestamp{}},
-		cluster: eraser.catalog.GetCluster().GetWatermarkMap(),
+		record: eraser.decodeClusterWatermarks(),
 	}
 	previousRequest, previousErasedThrough := eraser.requestedTimestamp, eraser.erasedThrough
 	eraser.progress, eraser.requestedTimestamp, eraser.isOutdated = map[boundKey]*boundProgress{}, 0, false
@@ -104,7 +118,7 @@ func (eraser *boundEraser) updateLimits() {
 		pass.eraseFromNode(hlc.Timestamp(target))
 	}
 	pass.limitOldPlan()
-	eraser.lastRecord = eraser.catalog.GetCluster()
+	eraser.lastRecord = pass.record
 	eraser.limits = watermark.ComputeMin(pass.builder.BuildMap(), store.Watermarks.GetWatermarks())
 	store.Erasure.SetEarlyTargets(pass.targets)
 	if eraser.requestedTimestamp > previousRequest || eraser.erasedThrough > previousErasedThrough {
@@ -145,7 +159,7 @@ func (pass *boundPass) limitMarkedBound(local *replica.Replica) {
 // eraseFromReplica waits for a checkpoint without the key in its descriptor, in State.Merge, and in a clipped tombstone.
 func (pass *boundPass) eraseFromReplica(local *replica.Replica, bound *shardpb.RemovedBound) {
 	id, state, timestamp := local.GetShardID(), local.GetState(), hlc.Timestamp(bound.Timestamp)
-	if state.GetBoundWatermark(pass.cluster) >= timestamp {
+	if state.GetBoundWatermark(pass.record.marks) >= timestamp {
 		return
 	}
 	progress := pass.keepReplicaProgress(boundKey{id, bound.Timestamp}, state.Descriptor.GetKeySpan())
@@ -198,7 +212,7 @@ func (pass *boundPass) requestClusterErasure(state *shard.State, bound *shardpb.
 	} else if progress.recordSequence == 0 {
 		progress.recordSequence = pass.getMergeSequence(state.Descriptor)
 	}
-	if hasRemovableStep(pass.catalog.GetCluster(), state, bound) {
+	if hasRemovableStep(pass.record, state, bound) {
 		return false
 	}
 	if hasRemovableStep(pass.lastRecord, state, bound) {
@@ -214,10 +228,10 @@ func (pass *boundPass) requestClusterErasure(state *shard.State, bound *shardpb.
 
 // hasRemovableStep reports whether the watermarks of record differ within the shard, so that they store the key of a merged bound.
 // A leveling removes that step whatever the limits are. Without levelings, it counts only if a round can remove it under the limit of bound.
-func hasRemovableStep(record *directorypb.ClusterRecord, state *shard.State, bound *shardpb.RemovedBound) bool {
+func hasRemovableStep(record clusterWatermarks, state *shard.State, bound *shardpb.RemovedBound) bool {
 	span := state.Descriptor.GetKeySpan()
-	return !state.Descriptor.GetShardID().IsSystem() && record.HasStepIn(span) &&
-		(version.StoredReceiptStates.IsEnabled(record.GetVersion()) || record.GetWatermarkMap().GetHighestIn(span) < hlc.Timestamp(bound.PurgeTimestamp))
+	return !state.Descriptor.GetShardID().IsSystem() && (record.marks.HasStepIn(span) || record.reached.HasStepIn(span)) &&
+		(version.StoredReceiptStates.IsEnabled(record.cluster.GetVersion()) || record.marks.GetHighestIn(span) < hlc.Timestamp(bound.PurgeTimestamp))
 }
 
 // eraseFromNode erases the bounds that were removed through timestamp. The directory keeps its replaced rows for GetMinSystemHistory,

@@ -73,9 +73,17 @@ func (marks Map) IsBelow(other Map) bool { return marks.GetLowestBelow(other) !=
 // GetLowestBelow returns the lowest watermark of the keys that have a higher one in other, or MaxTimestamp.
 func (marks Map) GetLowestBelow(other Map) hlc.Timestamp {
 	lowest := hlc.MaxTimestamp
+	for _, lagging := range marks.Lagging {
+		if lagging.Timestamp < lowest && lagging.Timestamp < other.GetHighestIn(lagging.Span) {
+			lowest = lagging.Timestamp
+		}
+	}
+	if lowest < marks.Base || other.Base <= marks.Base { // The cost then follows only the spans of marks, which are those of one node.
+		return lowest
+	}
 	for _, key := range listBounds(marks, other) {
-		if timestamp := marks.getAtKey(key); timestamp < other.getAtKey(key) {
-			lowest = min(lowest, timestamp)
+		if marks.getAtKey(key) == marks.Base && marks.Base < other.getAtKey(key) {
+			return marks.Base
 		}
 	}
 	return lowest
@@ -110,14 +118,31 @@ func (marks Map) LowerSpan(span keyspan.Span, timestamp hlc.Timestamp) Map {
 
 // RaiseSpan returns marks with at least timestamp, which does not exceed the base, for the keys of span.
 func (marks Map) RaiseSpan(span keyspan.Span, timestamp hlc.Timestamp) Map {
-	inside := Map{Base: timestamp}
+	return marks.RaiseSpans([]Span{{span, timestamp}})
+}
+
+// RaiseSpans is RaiseSpan for each of spans, with one pass over marks.
+func (marks Map) RaiseSpans(spans []Span) Map {
+	if len(spans) == 0 {
+		return marks
+	}
+	return ComputeMax(marks, mapHighest(spans))
+}
+
+// mapHighest gives each key the highest timestamp of the spans that contain it, or zero. spans is not empty.
+func mapHighest(spans []Span) Map {
+	if len(spans) > 1 {
+		return ComputeMax(mapHighest(spans[:len(spans)/2]), mapHighest(spans[len(spans)/2:]))
+	}
+	span := spans[0]
+	inside := Map{Base: span.Timestamp}
 	if len(span.Start) > 0 {
 		inside.Lagging = append(inside.Lagging, Span{Span: keyspan.Span{End: span.Start}})
 	}
 	if len(span.End) > 0 {
 		inside.Lagging = append(inside.Lagging, Span{Span: keyspan.Span{Start: span.End}})
 	}
-	return ComputeMax(marks, inside)
+	return inside
 }
 
 // ListAbove returns, in key order, the spans in which marks exceed other, with their watermarks in marks.

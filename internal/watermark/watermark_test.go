@@ -44,7 +44,7 @@ func TestMapMatchesAnArrayOfKeys(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		left, leftValues := drawMap(t)
 		right, rightValues := drawMap(t)
-		isBelow := false
+		isBelow, lowestBelow := false, hlc.MaxTimestamp
 		for index := range keyCount {
 			key := makeSpan(index, index+1)
 			require.Equal(t, slices.Min(leftValues[index:]), left.GetLowestIn(makeSpan(index, keyCount)))
@@ -55,10 +55,14 @@ func TestMapMatchesAnArrayOfKeys(t *testing.T) {
 			require.Equal(t, max(leftValues[index], rightValues[index]), ComputeMax(left, right).GetLowestIn(key))
 			require.LessOrEqual(t, left.Coarsen().GetLowestIn(key), leftValues[index])
 			require.Equal(t, leftValues[index] == left.Base, left.Coarsen().GetLowestIn(key) == left.Base)
-			isBelow = isBelow || leftValues[index] < rightValues[index]
+			if leftValues[index] < rightValues[index] {
+				isBelow, lowestBelow = true, min(lowestBelow, leftValues[index])
+			}
 		}
 		require.Equal(t, isBelow, left.IsBelow(right))
+		require.Equal(t, lowestBelow, left.GetLowestBelow(right))
 		lower := ComputeMin(left, Map{Base: hlc.MaxTimestamp, Lagging: right.Lagging}).LowerSpan(makeSpan(1, 3), 2)
+		require.Equal(t, left, lower.RaiseSpans(left.ListAbove(lower)))
 		for _, span := range left.ListAbove(lower) {
 			lower = lower.RaiseSpan(span.Span, span.Timestamp)
 		}

@@ -1,9 +1,10 @@
 package directorypb
 
 import (
+	"slices"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -18,11 +19,15 @@ func NewWatermarks(marks watermark.Map) *Watermarks {
 
 // ToMap reverses NewWatermarks. A nil message gives the zero Map.
 func (message *Watermarks) ToMap() watermark.Map {
-	marks := watermark.Map{Base: hlc.Timestamp(message.GetBase())}
-	for _, lagging := range message.GetLagging() {
-		marks.Lagging = append(marks.Lagging, watermark.Span{Span: lagging.Span.GetKeySpan(), Timestamp: hlc.Timestamp(lagging.Timestamp)})
+	return watermark.Map{Base: hlc.Timestamp(message.GetBase()), Lagging: convertSpans(message.GetLagging())}
+}
+
+func convertSpans(messages []*SpanWatermark) (spans []watermark.Span) {
+	spans = slices.Grow(spans, len(messages))
+	for _, message := range messages {
+		spans = append(spans, watermark.Span{Span: message.Span.GetKeySpan(), Timestamp: hlc.Timestamp(message.Timestamp)})
 	}
-	return marks
+	return spans
 }
 
 // GetWatermarkMap returns the watermarks that all nodes have had together.
@@ -35,16 +40,7 @@ func (cluster *ClusterRecord) GetWatermarkMap() watermark.Map {
 
 // GetReachedMap returns GetWatermarkMap, raised by the leveled spans. Only an old disk is below it, and no erased purge above it.
 func (cluster *ClusterRecord) GetReachedMap() watermark.Map {
-	marks := cluster.GetWatermarkMap()
-	for _, leveled := range cluster.GetLeveledSpans() {
-		marks = marks.RaiseSpan(leveled.Span.GetKeySpan(), hlc.Timestamp(leveled.Timestamp))
-	}
-	return marks
-}
-
-// HasStepIn reports whether the record's watermarks store a key of span other than its start.
-func (cluster *ClusterRecord) HasStepIn(span keyspan.Span) bool {
-	return cluster.GetWatermarkMap().HasStepIn(span) || cluster.GetReachedMap().HasStepIn(span)
+	return cluster.GetWatermarkMap().RaiseSpans(convertSpans(cluster.GetLeveledSpans()))
 }
 
 // SetWatermarkMaps reverses GetWatermarkMap and GetReachedMap. The base of reached is at most that of marks.

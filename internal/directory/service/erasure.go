@@ -74,11 +74,26 @@ func (service *Service) collectErasureEvidence(respond func(*directorypb.Service
 	})
 }
 
+// assumedWatermarks is the result of getAssumedWatermarks for one cluster record and round.
+type assumedWatermarks struct {
+	cluster *directorypb.ClusterRecord
+	round   uint64
+	marks   watermark.Map
+}
+
+// getAssumedWatermarks returns what no node's files may be below. Every report needs it, and it can have thousands of spans.
+func (service *Service) getAssumedWatermarks() watermark.Map {
+	if cluster := service.catalog.GetCluster(); service.assumed.cluster != cluster || service.assumed.round != service.erasureRound {
+		service.assumed = assumedWatermarks{cluster, service.erasureRound, watermark.ComputeMax(cluster.GetReachedMap(), service.roundWatermarks)}
+	}
+	return service.assumed.marks
+}
+
 // observeWatermarks calls done with nil after it has durably recorded the node's regression, if any, or with a redirect.
 func (service *Service) observeWatermarks(report *directorypb.Report, done func(redirect *directorypb.ServiceResponse)) {
 	id, marks := identity.NodeID(report.Summary.NodeId), cmp.Or(report.EvidentWatermarks, report.Watermarks).ToMap()
 	node := service.catalog.GetNode(id)
-	assumed := watermark.ComputeMax(service.catalog.GetCluster().GetReachedMap(), service.roundWatermarks)
+	assumed := service.getAssumedWatermarks()
 	marks = correctForAbsence(node, marks, assumed)
 	if node.IsErased || !catalog.IsActive(node) && service.hasNoRows(id) { // The write of IsErased may be in flight.
 		assumed = watermark.MakeUnlimited()

@@ -57,8 +57,9 @@ type Service struct {
 	feeds        feedQueue
 	tree         feedTree
 	lookups      Pacer
-	// roundWatermarks is the result of the last round, which may not be committed yet.
+	// roundWatermarks is the result of the last round, which may not be committed yet. It changes only with erasureRound.
 	roundWatermarks   watermark.Map
+	assumed           assumedWatermarks
 	erasureWriteCount int
 	// invalidatingNode is the last node that has voided a round, until a later one has a result.
 	invalidatingNode identity.NodeID
