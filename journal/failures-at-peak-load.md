@@ -49,6 +49,19 @@ A request that stalls each new leader [needs a longer timeout](starved-nodes.md)
 
 Delays under 350 ms decay over 10 s as before.
 
+### Detection on real processes
+
+Five of nine local nodes paused for 1 s, and then one node for good. These are the times until each of its eight peers logged it as down, in three rounds on a busy machine.
+
+| The failed node | Time since the pause | Detection, in ms |
+|---|---|---|
+| Had not paused | 0.3 s | 293 to 360 |
+| Had not paused, but had 19 s earlier | 2 s | 302 to 341 on three peers; **584 to 636** on the five that had paused |
+| Had paused | 2.5 s | 293 to 361 |
+| Had paused | 0.3 s | 267 to 337 on three peers; **771 to 1,814** on the others |
+
+The last case is a series, whose longer timeout lets a large entry commit. The second probably has the remains of the round before, which was one.
+
 ## Other changes
 
 | Change | Alone |
@@ -86,6 +99,8 @@ None of these changes decides an answer, so there is no new model. The seeds run
 
 ## What stands in the way
 
-- **The logs were short.** The restart followed 100 s of load, and a start took at most 1.2 s. A full log of 1.5 GiB, read from a real disk, takes longer. The reboot kept the page cache.
+- **The logs were short.** The restart followed 100 s of load, and a start took at most 1.2 s. One local node with 40 shards and 8 GiB had a log of 717 MiB after up to 8 million rows, and had flushed by then.
+  With its files evicted from the page cache, it applied its 272,000 entries after 1.3 s, with 3.6 s of CPU time on four cores. That is one run of `experiments/restart-and-rebuild/measure.py`, and the host may have cached the disk.
+- **Cutoff timeouts without a fault** were 0 in 50 s of load on [960 nodes](fleet-of-0.14.0.md#targets), but 6 in a burst on 120. A host that stops a client or a quorum for 250 ms causes one.
 - **A backlog drains at twice the load,** so the longest write after a restart is about three times the outage.
 - **A zone's pause is no partition:** its kernels still accept packets.

@@ -119,7 +119,7 @@ without TLS, once before and once after the first two corrections below. The sec
 - These still visit every shard in one callback: a backup's coverage, a whole-cluster feed's or purge's list of shards, a decommission's checks, `recover`, the poll for a future timestamp,
   and the check of kept files. The usages of `shard list` are one message.
 - A cluster that is finalized under one service relays no hint which that service had skipped. A restarted node then lacks those until the next service, and pays a redirect for each.
-- Not run at this size: 1,000 real nodes, TLS, erasure, backups, feeds, `recover` and the console.
+- TLS has not run at this size. [Later runs](fleet-of-0.14.0.md#targets) had 960 nodes, with erasure, backups, feeds, `recover` and the console.
 
 ## Interactions
 

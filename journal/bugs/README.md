@@ -122,6 +122,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [After `backup detach`, a receipt said plain `erased` although a restore returned its rows](detach-hides-restorable-purge.md) | fixed |
 | [A volume that was detached from a running node cost it its log](detached-volume-erases-log.md) | fixed |
 | [A direct read ignored replica_node_id](direct-replica-ignored.md) | fixed |
+| [The directory of 960 nodes kept no leader during an erasure](directory-overloaded-by-reports.md) | fixed |
 | [A replica whose tables were discarded for a snapshot reopened without its last vote](discarded-tables-lose-vote.md) | fixed |
 | [A node that is cut off from a shard uses no relay if one of its voters is its peer](down-peer-disables-relay.md) | fixed |
 | [`node drain` and `status` count a voter whose disk takes no log entries](drain-counts-full-disk.md) | fixed |
