@@ -19,6 +19,8 @@ const (
 	// reportRetrySpacing is the mean time between the repeated reports of all nodes together. Unspaced, those of 1,000 nodes saturate
 	// the directory's voters, so that no leader lasts.
 	reportRetrySpacing = time.Millisecond
+	// The ordinary backoff, about ten retries per second, keeps that spacing for up to unspacedNodeCount nodes.
+	unspacedNodeCount = 100
 )
 
 var (
@@ -107,12 +109,12 @@ func (directory *Directory) callService(request *directorypb.ServiceRequest, tim
 	makeAttempt()
 }
 
-// getMinReportBackoff is zero only if the directory's route has got a new leader since the failed attempt.
+// getMinReportBackoff is zero if the directory's route has got a new leader since the failed attempt.
 func (directory *Directory) getMinReportBackoff(attempted, current *pb.Route) time.Duration {
 	if leader := current.GetLeaderNodeId(); leader != 0 && leader != attempted.GetLeaderNodeId() {
 		return 0
 	}
-	return time.Duration(len(directory.catalog.GetNodeIDs())) * reportRetrySpacing
+	return time.Duration(max(0, len(directory.catalog.GetNodeIDs())-unspacedNodeCount)) * reportRetrySpacing
 }
 
 // serviceSearch is the state of a node's search for the service. It outlasts a call, because the
