@@ -26,3 +26,8 @@ so the model of `readindex` is unchanged. A read that would wait, lacks a block 
 | Roles | The guard still runs with the response, on the state of that moment |
 | Erasure, feeds, backups, restores, full disks | A held response is in memory only. A leader executes nothing early while a round is 10 ms old, which bounds them |
 | Mixed releases | No message has changed. A held sync acknowledges nothing |
+
+## Questions for separate machines
+
+1. What does each change gain at a real round trip, and with clocks that differ? Does a tick grid on the median clock share more syncs?
+2. [120 machines](time-table-120-machines.md) had a higher read p99 than with 0.13.0, in one run each. Do the primaries cause that?
