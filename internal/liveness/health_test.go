@@ -264,7 +264,7 @@ func TestRepeatedPausesOfTwoNodesAreEachDetectedPromptly(t *testing.T) {
 }
 
 func TestHeartbeatOfTheLastReleaseHasNoUtilization(t *testing.T) {
-	expected := LeaderReport{Utilization: 0.5, Slowness: 0.25, Claim: 7, IsCatchingUp: true, IsStarved: true}
+	expected := LeaderReport{Utilization: 0.5, Slowness: 0.25, StolenShare: 0.125, Claim: 7, IsCatchingUp: true, IsStarved: true}
 	encoded := heartbeat{report: healthReport{load: Load{LeaderReport: expected}}, unreachedNodes: []identity.NodeID{3}}.appendEncoded(nil)
 	current, isValid := decodeHeartbeat(encoded)
 	require.True(t, isValid)

@@ -40,7 +40,7 @@ func (restrictions Restriction) ListNames() (names []string) {
 
 const (
 	// heartbeatBytes is the size of the fields before unreachedNodes, and leaderReportBytes of those after it, which release 0.13.0 lacks.
-	heartbeatBytes, leaderReportBytes = 106, 12
+	heartbeatBytes, leaderReportBytes = 106, 16
 
 	flagPeriodic, flagCatchingUp, flagStarved = 1, 2, 4
 )
@@ -111,7 +111,8 @@ func (message heartbeat) appendEncoded(buffer []byte) []byte {
 	}
 	buffer = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(float32(report.Utilization)))
 	buffer = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(float32(report.Slowness)))
-	return binary.LittleEndian.AppendUint32(buffer, report.Claim)
+	buffer = binary.LittleEndian.AppendUint32(buffer, report.Claim)
+	return binary.LittleEndian.AppendUint32(buffer, math.Float32bits(float32(report.StolenShare)))
 }
 
 func decodeHeartbeat(payload []byte) (heartbeat, bool) {
@@ -145,6 +146,7 @@ func decodeHeartbeat(payload []byte) (heartbeat, bool) {
 	}
 	if payload = nodes[4*nodeCount:]; len(payload) >= leaderReportBytes {
 		report.Utilization, report.Slowness, report.Claim = decodeFloat(payload), decodeFloat(payload[4:]), binary.LittleEndian.Uint32(payload[8:])
+		report.StolenShare = decodeFloat(payload[12:])
 	}
 	return message, message.silence >= 0
 }

@@ -27,6 +27,8 @@ type LeaderReport struct {
 	Utilization float64
 	// Slowness is about the share of the time that the node loses to its host.
 	Slowness float64
+	// StolenShare is a moving average of that field of Sample.
+	StolenShare float64
 	// Claim is positive on a node that asks for all leaderships of its cell. A later claim is higher.
 	Claim        uint32
 	IsCatchingUp bool
@@ -39,6 +41,8 @@ type Sample struct {
 	Duration time.Duration
 	// Utilization is the share of Duration that the loop was busy, and StolenShare the recent result of Options.GetStolenShare.
 	Utilization, StolenShare float64
+	// PeerStolenShare is the highest of the live peers' LeaderReport.StolenShare.
+	PeerStolenShare float64
 	// WorkerUtilization is the process's share of its capacity in cores, or the result of Options.GetReadUtilization if that is higher.
 	WorkerUtilization float64
 	// LoopDelay is the part of the tick's delay that the node's own work does not explain.
@@ -104,6 +108,11 @@ func (monitor *Monitor) takeSample(stall time.Duration) Sample {
 	}
 	if options.GetStolenShare != nil {
 		sample.StolenShare = options.GetStolenShare()
+	}
+	for _, state := range monitor.sortedPeers {
+		if state.isLive {
+			sample.PeerStolenShare = max(sample.PeerStolenShare, state.report.load.StolenShare)
+		}
 	}
 	return sample
 }

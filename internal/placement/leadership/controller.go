@@ -109,9 +109,10 @@ func (view View) findPrimary(cell placement.Copyset) (primary Node) {
 type Controller struct {
 	report     liveness.LeaderReport
 	burstScore float64
-	// stolenShare is a moving average. stallReserve follows its peaks, and is the utilization that the node keeps unused as a
-	// primary: a busy loop needs longer to catch up after its host has stalled it. See journal/room-for-a-burst.md.
-	stolenShare, stallReserve float64
+	// stallReserve is the utilization that the node keeps unused as a primary: a busy loop needs longer to catch up after its host
+	// has stalled it. It follows the peaks of the own stolen share and of any peer's, which shows that the hosts are shared.
+	// See journal/room-for-a-burst.md.
+	stallReserve float64
 	// primaryID is that of the own cell at updateTime, and primaryTime when the cell last ceased to be spread.
 	primaryID               identity.NodeID
 	updateTime, primaryTime time.Duration
@@ -163,8 +164,9 @@ func (controller *Controller) AddSample(sample liveness.Sample, rateFactor float
 	report.Utilization += (max(sample.Utilization, sample.WorkerUtilization) - report.Utilization) * liveness.HeartbeatInterval.Seconds() / utilizationTime.Seconds()
 	slowness := sample.StolenShare + min(1, sample.LoopDelay.Seconds()/slowLoopDelay.Seconds())
 	report.Slowness += (slowness - report.Slowness) * getWeight(slownessTime)
-	controller.stolenShare += (sample.StolenShare - controller.stolenShare) * getWeight(slownessTime)
-	controller.stallReserve = max(controller.stallReserve*(1-getWeight(reserveDecayTime)), min(reservePerSteal*controller.stolenShare, maxStallReserve))
+	report.StolenShare += (sample.StolenShare - report.StolenShare) * getWeight(slownessTime)
+	stolenShare := max(report.StolenShare, sample.PeerStolenShare)
+	controller.stallReserve = max(controller.stallReserve*(1-getWeight(reserveDecayTime)), min(reservePerSteal*stolenShare, maxStallReserve))
 	switch {
 	case sample.Utilization >= surgeUtilization && rateFactor >= surgeFactor:
 		controller.burstScore += surgeScore

@@ -81,6 +81,13 @@ func TestBusyCellIsSpreadWhileItsHostsStealTime(t *testing.T) {
 	}
 }
 
+func TestBusyCellsOnSharedHostsSpreadAtOnceAndStaySpread(t *testing.T) {
+	model := newModel(120, 8, readStolenShares(t))
+	model.measure(0.1, time.Minute)
+	model.measure(1, 10*time.Second)
+	assert.Zero(t, model.measure(1, 5*time.Minute).concentratedShare)
+}
+
 func TestLargeClusterWaitsForTheTimeOfItsHintsBeforeItConcentrates(t *testing.T) {
 	model := newModel(30, 8, nil)
 	model.hintCount = 100 * maxHintRate

@@ -169,6 +169,13 @@ func (model *model) getRequestRate(node *modelNode) (rate float64) {
 	return rate
 }
 
+func (model *model) getPeerStolenShare(node *modelNode) (highest float64) {
+	for _, id := range node.peers {
+		highest = max(highest, model.getNode(id).published.StolenShare)
+	}
+	return highest
+}
+
 func (model *model) updateController(node *modelNode) {
 	if node.controller.Update(time.Duration(model.tickCount)*tickInterval, model.getView(node)) {
 		node.remainingPromptTicks = promptTickCount
@@ -183,8 +190,9 @@ func (model *model) runTick() {
 		work := leaderWork*math.Pow(rate/normalRequestRate, workExponent) + followerWork*math.Pow(model.loadFactor, workExponent)
 		node.utilization = work / (1 - node.stolenShare)
 		node.controller.AddSample(liveness.Sample{
-			Duration: tickInterval, StolenShare: node.stolenShare, WorkerUtilization: min(1, node.workerCost*rate/normalRequestRate),
-			Utilization: min(1, node.utilization*(1+utilizationNoise*model.random.NormFloat64())),
+			Duration: tickInterval, StolenShare: node.stolenShare, PeerStolenShare: model.getPeerStolenShare(node),
+			WorkerUtilization: min(1, node.workerCost*rate/normalRequestRate),
+			Utilization:       min(1, node.utilization*(1+utilizationNoise*model.random.NormFloat64())),
 		}, rate/max(node.RequestRate, 300))
 		model.updateController(node)
 		totals.requestCount, totals.stolenShare = totals.requestCount+rate, totals.stolenShare+rate*node.stolenShare
