@@ -272,9 +272,11 @@ type Undo struct {
 	// The number of rows with each LoadResult, by its value. After a failure, loaded rows can count as superseded.
 	ResultCounts []uint64 `protobuf:"varint,8,rep,packed,name=result_counts,json=resultCounts,proto3" json:"result_counts,omitempty"`
 	// Why the last attempt to continue the job has failed. The cluster keeps trying.
-	Failure       *Error `protobuf:"bytes,9,opt,name=failure,proto3" json:"failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Failure *Error `protobuf:"bytes,9,opt,name=failure,proto3" json:"failure,omitempty"`
+	// When a job that has holds and waits for its caller ends by itself, or zero.
+	ExpirationTimestamp uint64 `protobuf:"fixed64,10,opt,name=expiration_timestamp,json=expirationTimestamp,proto3" json:"expiration_timestamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Undo) Reset() {
@@ -368,6 +370,13 @@ func (x *Undo) GetFailure() *Error {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *Undo) GetExpirationTimestamp() uint64 {
+	if x != nil {
+		return x.ExpirationTimestamp
+	}
+	return 0
 }
 
 type GetUndoRequest struct {
@@ -515,7 +524,7 @@ const file_api_tidemarkpb_undo_proto_rawDesc = "" +
 	"ClientRows\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12%\n" +
-	"\x0eheld_timestamp\x18\x03 \x01(\x06R\rheldTimestamp\"\xdc\x02\n" +
+	"\x0eheld_timestamp\x18\x03 \x01(\x06R\rheldTimestamp\"\x8f\x03\n" +
 	"\x04Undo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.tidemark.v1.UndoStateR\x05state\x12\x1c\n" +
@@ -525,7 +534,9 @@ const file_api_tidemarkpb_undo_proto_rawDesc = "" +
 	"\x10other_undone_ids\x18\x06 \x03(\tR\x0eotherUndoneIds\x128\n" +
 	"\bpolicies\x18\a \x03(\v2\x1c.tidemark.v1.RetentionPolicyR\bpolicies\x12#\n" +
 	"\rresult_counts\x18\b \x03(\x04R\fresultCounts\x12,\n" +
-	"\afailure\x18\t \x01(\v2\x12.tidemark.v1.ErrorR\afailure\" \n" +
+	"\afailure\x18\t \x01(\v2\x12.tidemark.v1.ErrorR\afailure\x121\n" +
+	"\x14expiration_timestamp\x18\n" +
+	" \x01(\x06R\x13expirationTimestamp\" \n" +
 	"\x0eGetUndoRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x12\n" +
 	"\x10ListUndosRequest\"<\n" +

@@ -108,7 +108,7 @@ func newHoldListCommand(app *app) *cobra.Command {
 						start = "pending"
 					}
 					if hold.UndoId != "" {
-						expiration = "with its undo"
+						expiration = "see 'undo list'"
 					} else if hold.ExpirationTimestamp != 0 {
 						expiration = formatTime(hold.ExpirationTimestamp)
 					}

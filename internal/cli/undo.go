@@ -20,13 +20,14 @@ type undoRecord struct {
 	Principal string   `json:"principal"`
 	PurgeIDs  []string `json:"purge_ids"`
 	importer.Counts
-	Failure string `json:"failure,omitempty"`
+	Failure             string `json:"failure,omitempty"`
+	ExpirationTimestamp uint64 `json:"expiration_timestamp,string,omitzero"`
 }
 
 func makeUndoRecord(undo *pb.Undo) undoRecord {
 	record := undoRecord{
 		ID: undo.Id, State: strings.ToLower(strings.TrimPrefix(undo.State.String(), "UNDO_STATE_")), Principal: undo.Principal,
-		PurgeIDs: append([]string{}, undo.PurgeIds...), Failure: undo.Failure.GetMessage(),
+		PurgeIDs: append([]string{}, undo.PurgeIds...), Failure: undo.Failure.GetMessage(), ExpirationTimestamp: undo.ExpirationTimestamp,
 	}
 	record.AddResultCounts(undo.ResultCounts)
 	return record
@@ -55,9 +56,13 @@ func (app *app) listUndos(ctx context.Context) error {
 		records = append(records, makeUndoRecord(undo))
 	}
 	return app.printResult(map[string]any{"undos": records}, func(writer io.Writer) {
-		printRow(writer, "ID", "STATE", "BY", "PURGES", "LOADED", "FAILURE")
+		printRow(writer, "ID", "STATE", "BY", "PURGES", "LOADED", "NOTE")
 		for _, record := range records {
-			printRow(writer, record.ID, record.State, formatLabel(record.Principal), len(record.PurgeIDs), record.Loaded, record.Failure)
+			note := record.Failure
+			if record.ExpirationTimestamp != 0 {
+				note = "holds history for an import or another command, and for its rerun, until " + formatTime(record.ExpirationTimestamp)
+			}
+			printRow(writer, record.ID, record.State, formatLabel(record.Principal), len(record.PurgeIDs), record.Loaded, note)
 		}
 	})
 }
@@ -80,7 +85,7 @@ func (app *app) cancelUndo(ctx context.Context, id string, isConfirmed bool) err
 	}
 	cluster, err := app.dialClient(ctx)
 	if err == nil && !isConfirmed {
-		err = app.confirmAction("The rows that the undo has not loaded can leave the history for good. Cancel it?")
+		err = app.confirmAction("The rows that the undo has not loaded, or the deletes that a rerun of its import needs, can leave the history. Cancel it?")
 	}
 	if err != nil {
 		return err
@@ -91,6 +96,7 @@ func (app *app) cancelUndo(ctx context.Context, id string, isConfirmed bool) err
 	} else if undo == nil {
 		return fmt.Errorf("no undo has the ID %s; see 'tidemark undo list'", id)
 	}
-	record := makeUndoRecord(undo)
-	return app.printResult(record, func(writer io.Writer) { printRow(writer, fmt.Sprintf("Undo %s is %s.", id, record.State)) })
+	return app.printResult(makeUndoRecord(undo), func(writer io.Writer) {
+		printRow(writer, fmt.Sprintf("Undo %s has ended, and its holds are released.", id))
+	})
 }

@@ -186,6 +186,7 @@ func TestUndoThatHasEndedWhilePreparedCannotCommit(t *testing.T) {
 		_, refusal := cluster.tryUndoCall((*undo.Service).Prepare, request)
 		require.Nil(t, refusal)
 		require.Len(t, cluster.listUndoHolds(), 1)
+		require.Equal(t, cluster.listUndoHolds()[0].ExpirationTimestamp, cluster.getUndo(request.Id).ExpirationTimestamp)
 		if isCancelled {
 			cluster.endUndo(request.Id)
 		}

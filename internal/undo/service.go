@@ -214,7 +214,13 @@ func (task task) describeJob(user, id string) (*pb.Undo, error) {
 	job, err := task.findJob(user, id)
 	if job == nil {
 		return nil, err
-	} else if job.isPrepared() || job.Undo.HasEnded() || job.waitsForClientRows() {
+	} else if job.Undo.HasEnded() {
+		return job.Undo, nil
+	} else if job.isPrepared() || job.waitsForClientRows() {
+		holds, _ := task.Purges.Holds.ListUndoHolds(id)
+		for _, hold := range holds {
+			job.Undo.ExpirationTimestamp = max(job.Undo.ExpirationTimestamp, hold.ExpirationTimestamp)
+		}
 		return job.Undo, nil
 	}
 	err = task.AwaitCall(func(done func(*pb.Error)) {
