@@ -12,9 +12,9 @@ In a model-labelled study of 0.13.0, overload failed 24 to 88% of a light client
 | Class, in the order of starting | Reserved | At most | Saturated when |
 |---|---|---|---|
 | Cutoffs | 256 | 4,096 | The loop is 90% busy, or a third busy while no core is idle |
-| Purges | 24 | 24 beside small requests, doubling after 10 s of backlog; otherwise 768 | The same |
+| Purges, and changes of seals and policies | 24 | 24 beside small requests, doubling after 10 s of backlog; otherwise 768 | The same |
 | Small requests | 128 | 65,536 | The same |
-| Writes above 32 KiB | One | 2 MiB and one more write beside small requests; otherwise 16 MiB | The same |
+| Writes above 32 KiB, and chunks of loads | One | 2 MiB and one more write beside small requests; otherwise 16 MiB | The same |
 | Scans above 200 rows, or without a limit | 4 | 4,096. Half of the cores run them beside small requests | The loop is 90% busy, or most of them wait for a worker |
 
 | Rule | Reason |
@@ -26,17 +26,18 @@ In a model-labelled study of 0.13.0, overload failed 24 to 88% of a light client
 | The longest flow is refused at the memory limit. After 1 s of backlog, so is a small request that has waited 250 ms | A light flow has a short queue of its own |
 | A backlogged stream gets a credit: its running requests, plus its share of two windows | The excess waits in the client, where it costs the node nothing |
 | A forwarded request takes a turn on its gateway, and counts on the node that serves it | A ticket on both could wait for itself. The cluster's own requests carry no timeout, and never wait |
-| A prefix gets a third of a gateway's slots, and a shard half | One slow key leaves room even on its own shard |
+| A prefix gets a third of a gateway's slots and bytes, and a shard half | One slow key leaves room even on its own shard |
 | The timeout ends a wait in those queues, in the queue of a counter, and a gateway's retries | Each precedes the log. The steps of a cross-shard write are commands, which pass no admission |
 
 The Go client uses the same queue for its backlog, its purges and its large calls. It hashes only calls that one message has left behind. In an [overload](limiter.md) it fails the longest flow first.
+It sends calls for at most 8 MiB of responses beyond its last answer.
 
 ## Cost without overload
 
-A request takes one comparison, two additions and one atomic addition: 15 ns, without an allocation. Every 64th reads the clock. In `perf` at 15,000 rows/s, the mechanism's functions had **0.15%** of the servers' samples.
+A request takes one comparison, two additions and one atomic addition: 15 ns, without an allocation. Every 64th reads the clock. In `perf` at 15,000 rows/s, the mechanism's functions had **0.15%** of the servers' samples. On 21 machines at 175,000 rows/s, they had **0.18%** of 61 s of Go's samples. The limit is 3%.
 A queued request costs 220 ns more, if each is of another tenant. That made the earlier groups of 16 unnecessary.
 
-## Results
+## First results
 
 The study's cases ran side by side on a quiet 32-core EPYC virtual machine, each with five nodes on one to four cores. "Before" is one run of `d285d656`, half an hour earlier on another such machine.
 "After" is three runs of `d1f970cf`, which also has that day's other changes. Rows with * are of a version before the last change of the base delay. The capacity is the rate with 2,048 calls in flight.
@@ -78,6 +79,38 @@ The questions were whether the fivefold burst meets a closed window, when round 
 
 The machines were 49% and 64% busy, and their threads still waited for cores half as long as they ran, or longer. That counted as saturation, so windows shrank for a delay that was the network's.
 
+A later run had nine such servers, and a burst of 720,000 rows/s for 10 s, about 2.3 times what they served. Their loops were about 90% busy, so the windows left little unused.
+On one generator, the write p99 was 0.6 to 0.8 s from the fifth second, and normal a second after the burst. With 0.13.0 it was 12 s at the end of the run, 8 s after the burst. Both refused over 2 million calls.
+
+## The client's part
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A hot page delayed the other tenants of its client | The window counted calls. 16,384 pages are 160 MB, and their requests waited in the socket, in order | The window also holds at most 8 MiB of expected responses. A window by delay would have had the node's problem with slow disks, and coalescing helps only equal reads |
+| The overloader's p99 grew for as long as the overload lasted | Shedding stopped once the longest flow and the next call were young, so medium flows aged without a limit | Each 150 ms, all calls above 300 ms fail |
+| The same after a transfer | A shard's whole backlog became retries, which go first and never failed | In an overload, retries without an effect join the fair queue |
+
+I suspected the retries first. That change alone left the p99 at 4.4 s; with the expiry it fell to 1.1 s, in single runs on a busy machine.
+
+The commits before and after those changes alternated three times on a 32-core virtual machine with a busy host. Each case had six cores.
+
+| Figure | Before | After |
+|---|---|---|
+| A hot page: the shared client's p99 over another client's | 4.5; 6.2; 5.7 | **1.1; 1.2; 1.1** |
+| Its pages per second, in thousands | 50; 69; 56 | 76; 82; 87 |
+| Twice the capacity: the overloader's write p99, ms | 1,237; 2,933; 3,801 | **623; 553; 999** |
+| Its goodput, in thousands of rows/s | 54; 78; 76 | 60; 72; 72 |
+| Five times: the overloader's write p99, ms | 4,063; 4,948; 4,817 | 4,325; 4,162; 4,915 |
+| Its goodput; the calibrated capacity | 58, 65, 78; 32, 72, 75 | 60, 70, 68; 71, 70, 91 |
+| A light client's failed purges, at either load | 0 | 0 |
+| 32 callers load chunks: the write p99 of the other tenants, ms | 226; 16; 72 | 29; 33; 25 |
+| An import of 1,500,000 rows beside them, s | 17.6; 13.5; 15.3 | 15.6; 15.1; 17.2 |
+
+At five times, the generator's three cores were full, and its latencies count from the scheduled start. So that p99 includes the generator's own lag.
+The old goodput was also cheaper: cold tenants passed the others, so in local runs a page had 7 to 15 rows, against 22 with fair expiry.
+
+RESULTS
+
 ## Wrong guesses
 
 - **Waiting for a core is no sign of saturation,** as above. The signal is now the idle time of the process's cores.
@@ -91,6 +124,9 @@ The machines were 49% and 64% busy, and their threads still waited for cores hal
 - **Shedding down to a count** failed 4% of the other tenants' calls on a shared client: with the hot flow gone, theirs were the longest. No call is shed before 100 ms.
 - **A gateway retried the leader's refusals,** and 6,000 gRPC callers got 5,900 writes/s against 9,600 before. Forwarded requests now wait a second, and the refusal goes to the caller: 10,600 against 7,600.
 - **Requests that counted for 200 to 400 ms** probably let 1,000 stalled adds per second fill a saturated window: others had a p99 of 217 ms, and then 84.
+
+- **Admitting a seal on its gateway** gave one shard 24 changes from each of five nodes, and the neighbor's median stayed at 55 to 61 ms. On the leader it is 14 ms.
+- **A neighbor in the process of the trigger** showed seconds of delay from seals and policies, while one in another process had a p99 of 7 to 30 ms. The trigger had filled its own core.
 
 The figures of that list are single runs on a busy machine, mostly with five nodes on one core.
 
@@ -111,16 +147,29 @@ A quarter of the simulation's seeds have windows of two, and give every fifth re
 | Splits, merges, moves, recovery, old and full disks, erasure, holds, seals | Those seeds. A waiting request has touched no shard, and finds its own when it starts |
 | Cross-shard writes | `TestAddThatOutwaitsItsTimeoutIsNotLogged`, `TestLeaderAdmitsForwardedRequestsButNotThoseOfTheCluster` |
 | Purges and cutoffs | `TestOverloadSlowsOnlyTheTenantThatCausesIt`, `TestBulkPurgesFailNoCallAndDelayNoOther`. A cutoff's wait shortens its timeout. A gateway's purge does not queue again at the leader |
-| Loads, undo, feeds, backups, restores | They keep their own limits. A load's chunks pass no window |
+| Loads, undo, live restores | `TestLoadOfOneTenantPassesTheChunksOfAnother`. A chunk that has waited 1.5 s is refused, and its gateway repeats it |
+| Changes of seals and policies | `TestSealsTakeTurnsAmongThePurgesOfTheirLeader`. The wait precedes the log, and the fence is checked afterwards |
+| Feeds, backups, restores into a new cluster | They keep their own limits |
 | Roles | Authorization follows admission, so it is as recent as before |
 | Mixed releases | 0.13.0 ignores both new fields. Its gateways send no timeout, so their requests start at once, and its clients still get refusals |
 
+## Rules that remain
+
+Admission has replaced the node's limit of requests per cycle, its refusal by delay, its limit of purges and its single count of forwarded calls. These look alike, but bound memory or stalled work, which no window counts for long:
+
+| Rule | What it bounds |
+|---|---|
+| The budgets of requests, responses and proposals; a node's loads in progress | Memory |
+| A stream's leases for long scans | Pages that their client does not read |
+| The permits of methods outside `KeyValue` | Calls that wait for an unavailable shard |
+
 ## What stands in the way
 
+- **A split rebuilds the index of all its shard's tombstones,** and writes them again, while the shard applies nothing. The index alone takes 7, 55 and 700 ms for 10,000, 100,000 and a million.
+  So one tenant's tombstones lengthen its neighbors' requests once per split: by 330 ms after a few tens of thousands of purges, with five nodes on two cores. The children would have to share the index and its stored batches.
 - **An overload of the network or the followers alone** closes no window, so nothing is fair there. Heartbeats carry the peers' utilization, which could be a second signal.
-- **A hot page on a shared client:** up to 16,384 calls are in the sockets while the node is not saturated, and no queue can reorder those. That is a guess from the arithmetic. It needs a window by delay in the client, or coalescing of equal reads.
-- **Writes of 20 KB from 2,000 callers** had 1,215 and 2,252 calls/s against 1,832 and 1,720, and 0.45 to 0.62 times as many if all values were equal. Smaller batches compress less.
-- **The overloader's own p99 is 3 to 5 s, which is worse than before.** In one run the clients' p99 fell only after 8 s of overload, and retries after a transfer are never shed. Which matters more was not traced.
-- **At five times the capacity** goodput, recovery and purges each missed their limit in at least one run. The delay before the first credits, in which each client sends a whole window, is the first suspect.
-- **Fixed pools remain shared:** a shard's 1,024 unfinished cross-shard writes, the proposal budget, and the client's `MaxPendingCalls`. Tenants' stored objects, such as seals and policies, were not examined.
+- **A client fails nothing in the first 2.5 s of an overload,** because a burst must wait. Its own p99 reaches 3 s then.
+- **Writes of 20 KB from 2,000 callers** had 1,215 and 2,252 calls/s against 1,832 and 1,720 without admission, and 0.45 to 0.62 times as many if all values were equal. Smaller batches compress less.
+- **Fixed pools remain shared:** a shard's 1,024 unfinished cross-shard writes, the proposal budget, and the client's `MaxPendingCalls`. 6,000 callers of cross-shard writes failed no call of a neighbor.
+- A gateway's refusal for one slow shard halves the Go client's window for that whole gateway.
 - Leaders still move while all nodes are saturated.
