@@ -109,7 +109,73 @@ The commits before and after those changes alternated three times on a 32-core v
 At five times, the generator's three cores were full, and its latencies count from the scheduled start. So that p99 includes the generator's own lag.
 The old goodput was also cheaper: cold tenants passed the others, so in local runs a page had 7 to 15 rows, against 22 with fair expiry.
 
-RESULTS
+## Every case of the study
+
+`e4925fcc` ran each case four or five times on a six-core virtual machine, with five nodes on two to four of the cores. Cells are ranges. The second row of a case has other parameters than the study's.
+
+| Case | Figure | Limit | Result | |
+|---|---|---|---|---|
+| Twice the capacity, 10 clients | A light client's p99, ms | 500 | 174-215; no purge failed | Pass |
+| Three times, 100 clients | | | 213-523; no purge failed | **3 of 4** |
+| 32 callers write 4 MB | Others' write p99, in multiples | 15 | 5.1-5.7 | Pass |
+| 200 write 300 KB; 64 write 2,000 rows; 2,000 write 20 KB | | | 1.2-2.5; 2.0-2.4; 3.4-9.5 | Pass |
+| 1,000 adds/s to one key through gRPC | Others' failed calls | 0.1% | 0 | Pass |
+| 3,000/s, with a timeout of 5 s | | | 0 | Pass |
+| 1,000 counts | The next tenant's page p99, in multiples | 20 | 1.5-3.8 | Pass |
+| 200 full scans | | | 14-30 * | **2 of 4** |
+| 60,000 purges on a shared client | Its p99 over another client's | 3 | 0.9-1.1 | Pass |
+| 30,000 named ones | | | 0.9-1.0 | Pass |
+| A hot page at 100,000 reads/s | The same | 3 | 1.0-1.3 | Pass |
+| 200 rows at 40,000/s; small values at 200,000/s | | | 1.1-1.2; 1.3-1.5, and one other call failed | Pass |
+| 9,000 feeds resume from 5 s ago | p99 until current, s | 3 | 1.8-2.3 | Pass |
+| 15,000 from 2 s ago | | | 3.4-8.1 * | **Fail** |
+| A counter on another shard | Commits of 300/s | 200 | 291-308 | Pass |
+| Overlapping counters in batches | Commits of 200/s | 180 | 10-16 | **Fail**; that is [no matter of admission](counter-groups.md) |
+
+\* The core of the trigger, which also measures the figure, was 96 to 99% busy. A workload in another process had a write p99 of 13 to 25 ms.
+
+These ran once, on a busy 32-core machine:
+
+| Case | Limit | Result | |
+|---|---|---|---|
+| Balancing of large batches, on four shared cores | The busiest node sends 3 times the median's bytes | 1.3 | Pass |
+| 8,000 idle connections | 256 MiB | 130 | Pass |
+| 20 Python; TypeScript clients after a rolling restart | 60% on one node | 45%; 44%, and still falling | Pass |
+
+### Five times the capacity
+
+The study calibrates the capacity on an empty cluster, where pages are short and nothing flushes. The same closed load, repeated in the overload's place, reached a median of only 72% of it.
+So that load alternated with the overload, four or five times on each of five machines.
+
+| Figure | Limit | Five nodes on two cores, 13 runs | On one core, 10 runs | |
+|---|---|---|---|---|
+| Each machine's mean goodput, in % of the closed load's | 90 | 93; 97; **82** | **84**; 107 | **3 of 5** |
+| A run's goodput, in % of the calibration | | 52-108 | 42-152 | |
+| A light client's p99, ms | | 160-454 | 313-2,799 | |
+| Its failed purges, of about 170 in a run | 0 | **1** in all; the closed load also failed 1 | **3 and 11** in two runs | **20 of 23** |
+| Runs with a normal p99 within 2 s | All | **7** | 10 | **17 of 23** |
+
+- **The slow recoveries** come from the generator. It offers 500,000 calls/s on three cores, and either lags by seconds or reaches its limit of a million pending calls within 2.5 s.
+  In the second case the client sees a fixed concurrency and fails nothing, so the load continues until that backlog has drained. The two runs that I read had full servers for all 4 s afterwards.
+- **The failed purges** were cutoff timeouts: no majority answered within 250 ms. On one core, five processes take turns, and a node's metrics showed gaps of 300 to 400 ms in which its loop hardly ran. No window of one node can shorten those.
+- **Goodput.** The servers' cores were 95 to 99% busy. In profiles, the queue takes about 5% of them. After a stall the windows also fall to 128, which makes batches small. A throughput that decays more slowly might help, and was not tried.
+
+### One tenant's objects
+
+One tenant created objects for 6 s as fast as it could. Cells are the write p99 in ms of a workload in another process, with a tenth of its load on that shard: the median second, and the worst one, over four runs. Before, it was 4 to 7, and in four runs 9 to 21.
+
+| Objects | Created per second | Meanwhile | In the 5 s afterwards |
+|---|---|---|---|
+| Rate limits | 64-99 | 8-20; 27 | 5-31; 34 |
+| Named purges | 790-1,520 | 8-18; 26 | 5-16; 20 |
+| Holds | 22-28 | 12-33; 42 | 7-10; 15 |
+| Retention policies of 1 s | 1,300 | 24-29; 55 | 6-9; 19 |
+| Seals | 700-890 | 25-32; 60 | 6-9; 22 |
+| Idle feeds | 2,000 | 10-16; 20 | **14-21**; 46 |
+| Loaded rows, from 32 callers | 70,000-115,000 | **40-62; 524** | 6-14; 69 |
+| Tombstones, 1,000 in each purge | 57,000-80,000 | **64-116; 198** | 6-9; 46 |
+
+No call of the workload failed. Stored objects cost it little, except that 12,000 open feeds triple its p99: each polls about every 0.6 s, and passes no window. Creating them is a load like any other, but entries of one shard apply in order.
 
 ## Wrong guesses
 
@@ -167,6 +233,7 @@ Admission has replaced the node's limit of requests per cycle, its refusal by de
 
 - **A split rebuilds the index of all its shard's tombstones,** and writes them again, while the shard applies nothing. The index alone takes 7, 55 and 700 ms for 10,000, 100,000 and a million.
   So one tenant's tombstones lengthen its neighbors' requests once per split: by 330 ms after a few tens of thousands of purges, with five nodes on two cores. The children would have to share the index and its stored batches.
+- **Feeds pass no window.** The polls of one gateway could share a message for each node.
 - **An overload of the network or the followers alone** closes no window, so nothing is fair there. Heartbeats carry the peers' utilization, which could be a second signal.
 - **A client fails nothing in the first 2.5 s of an overload,** because a burst must wait. Its own p99 reaches 3 s then.
 - **Writes of 20 KB from 2,000 callers** had 1,215 and 2,252 calls/s against 1,832 and 1,720 without admission, and 0.45 to 0.62 times as many if all values were equal. Smaller batches compress less.

@@ -33,7 +33,7 @@ A node without writes has no limit, and neither has a shard whose quorum needs t
 
 ## Results
 
-21 four-core servers carried 175,000 rows/s, and a zone paused for 18 s. All runs used the same machines, one after another. Cells are the median generator's write p99 in ms, for each outage.
+21 four-core servers carried 175,000 rows/s, and a zone paused for 18 s. All rows but the last used the same machines, one after another. Cells are the median generator's write p99 in ms, for each outage.
 
 | Build | The outage's median second; its worst after the first two | The return's worst second | Its longest write | Catch-up |
 |---|---|---|---|---|
@@ -42,8 +42,11 @@ A node without writes has no limit, and neither has a shard whose quorum needs t
 | 0.13.0 with 8 shards per node | 137; 210 | **269** | 676 | |
 | At least 4 times the proposals, up to 1.2 times the latency | 89; 140, and 76; 99 | 154, 137 | 518, 291 | 3 to 6 s |
 | **3 times, and 1.1 times** | 74; 97, and 92; 165 | **88, 104** | 225, 210 | 3 to 5 s |
+| The final build, on calmer machines: four outages in two runs | 42-45; 47-55 | 60, 74, 81, 66 | 139-371 | |
 
-These machines never showed 526 ms or more, and 0.13.0 was no better on them. So its earlier 222 was probably chance, and the cause is older than this release.
+On the calmer machines the return is thus below the 100 ms that was asked for, but 1.1 to 1.7 times the outage's worst second. The minimum rate still costs something.
+
+The first machines never showed 526 ms or more, and 0.13.0 was no better on them. So its earlier 222 was probably chance, and the cause is older than this release.
 
 On 120 machines at 1,000,000 rows/s, the return's worst second had 161 ms after a pause and 201 after a partition. During the pause, most seconds had 85 to 170 ms.
 The longest write after it was 2.5 s, when one surviving machine lost its peers for 2 s. Reads that name a returned replica waited up to 2 s for its catch-up, and some then failed.
@@ -51,6 +54,7 @@ The longest write after it was 2.5 s, when one surviving machine lost its peers 
 ## A zone's loss
 
 In the same runs, the first second had a p99 of 608, 473, 623, 600, 490, 398, 537 and 314 ms, against 688 in 0.13.0. The target is 600. The longest write was 573 to 1,196 ms, and above the target of 1 s in two of eight; 0.13.0 had 1,556.
+On the calmer machines, the two runs' first outages had 410 and 435 ms, and longest writes of 582 and 782.
 The nodes detected the loss after about 350 ms, and nearly all elections ended within the next sample. The longest writes crossed shards, and waited 0.5 to 1.0 s for a participant.
 In one of four traced outages, one shard campaigned again after 0.75 to 1 s; the logs do not say why. Three voters also include the slowest machine, whose loop was about 90% busy for a second.
 
