@@ -152,7 +152,7 @@ So that load alternated with the overload, four or five times on each of five ma
 | Each machine's mean goodput, in % of the closed load's | 90 | 93; 97; **82** | **84**; 107 | **3 of 5** |
 | A run's goodput, in % of the calibration | | 52-108 | 42-152 | |
 | A light client's p99, ms | | 160-454 | 313-2,799 | |
-| Its failed purges, of about 170 in a run | 0 | **1** in all; the closed load also failed 1 | **3 and 11** in two runs | **20 of 23** |
+| Its failed purges, of about 120 in each overload | 0 | **1** in all; the closed load also failed 1 | **3 and 11** in two runs | **20 of 23** |
 | Runs with a normal p99 within 2 s | All | **7** | 10 | **17 of 23** |
 
 - **The slow recoveries** come from the generator. It offers 500,000 calls/s on three cores, and either lags by seconds or reaches its limit of a million pending calls within 2.5 s.
