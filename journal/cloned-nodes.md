@@ -70,6 +70,8 @@ Until then no call had failed, and no checker had found a violation. Latencies a
 
 ## Targets
 
+These are the results before [direct reads](direct-reads.md), which has the later ones.
+
 | Target | Result |
 |---|---|
 | 760 GB written per day | Met in the model: 755 with the workload's values. Text takes 870. |
