@@ -51,6 +51,14 @@ Five clusters then ran at once on a 32-core EPYC virtual machine with a busy hos
 
 So the release has **56 to 60% of a new cluster's rows per core; the target of 85% is missed.** The ratios to 0.13.0 are 1.20 to 1.33, and 1.30 to 1.45, but [overstate the gain](#compactions-in-the-steady-state) by about 8%.
 
+## 1 TB per node
+
+Do 24 machines with 1 TB each carry 470,000 rows/s, also from cold caches and after the loss of one? Only separate disks can tell.
+
+Five nodes of 929 GB on one machine and one disk got 98,000 rows/s with 5% older pages, from cold caches, and a merge of 35 MB/s. With direct reads they served the rate within 5 s, but the p99 stayed in seconds for 15 s.
+Without them that took 3 s. That is one run each, and neither is fair: the first was its virtual machine's first, and in the second all clones shared the template's cached index pages.
+In a local profile, **the first touch of fresh memory** took 28% of a cold start's CPU time, and reading indexes 12%. A channel's first page allocates about 150 KB, and takes about eight disk requests.
+
 ## Compactions in the steady state
 
 `BenchmarkAgedShard` ran both releases at once, with 33 hours of retention. It has no system calls. A node leads a fifth of its replicas.
@@ -111,6 +119,7 @@ On the busy host this release also had the higher write p99, in five of six pair
 |---|---|
 | Splits, merges, moves, erasure, purges, cutoffs, loads, undo, seals, cross-shard writes | Each attempt takes a new view, at the read's timestamp, like a read that waited for a worker. `TestFetchOutlastsItsTable`. The simulation's disks have direct reads with the latency and stalls of read tasks: 4,600 rounds in 300 seeds |
 | Erasure of files | A fetch opens no file, so it cannot keep a removed one. The kernel holds the file until the request ends |
+| Real files | Three nodes of 128 MiB, whose tables were evicted every 50 ms, flushed and compacted under older pages and gets: no violation in 235,000 checked reads. The race detector found nothing on clones |
 | Failing and stalled disks | `TestFailedFetchLeavesTheErrorToABlockingRead`, `TestEachDirectReadEndsOnce`. A request counts as a pending operation of its volume, and waiting reads count towards the node's load |
 | Overload, small nodes | `TestManyColdReadsBoundTheirDiskRequestsAndMemory` |
 | Filters | `TestColdGetsOfAbsentKeysLoadTheFilters` |
