@@ -5,7 +5,7 @@
 A write across shards took 1.6 times a plain write on loopback, and 1.9 times on separate machines. The target is 1.5. Its two log rounds also
 [close all batches early](arrival-driven-cycles.md), which doubles a node's syncs at the default share of 1%. One parallel round might remove both costs.
 
-**Decision: it is safe, but not built.** It saves at most 3% of the CPU and makes reads wait. Giving a rare `Prepare` its own entry meets the target for the median instead.
+**Decision: it is safe, but not built.** It saves at most 3% of the CPU and makes reads wait. Giving a rare `Prepare` its own entry meets the target for the median on loopback instead, and [reaches 1.6 on machines](waits-without-a-gain.md#what-each-change-gains-at-fleet-rate).
 
 ## The protocol
 
@@ -66,7 +66,7 @@ Its answer usually finds the write still batched, so the home shard logs the wri
 | Both have their own entries | 11.5 / 24.6; 7.6; 3.50 | 11.8 / 22.1; 8.8; 3.61 | 11.0 / 22.9; 13.3; 5.69 |
 | No step does, and batches are a half or a third shorter | 7.9 / 19.1; 17.6; 3.66 | 9.8 / 21.3; 24.1; 3.67 | Not run |
 
-A write across shards now takes **1.1 times** a plain one at equal CPU, and the plain median is 0.5 ms higher. Own entries cost 9% at 25%, so a node whose `Prepare` commands
+A write across shards now takes **1.1 times** a plain one on loopback, at equal CPU, and the plain median is 0.5 ms higher. Own entries cost 9% at 25%, so a node whose `Prepare` commands
 are under 6 ms apart on average batches them as before. The ratio there stays 2.1.
 
 ## Interactions

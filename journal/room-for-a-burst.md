@@ -135,3 +135,27 @@ Pairs are the median generator's p50 / p99 in ms. The median leader lost 3 to 11
 It made more transfers. **No separate machines without steal were available,** so the gain of the primaries is shown only on loopback.
 
 The model's tests of primaries have their original load and limits again. With the recorded steal they require primaries only at a fifth of the normal load.
+
+## Any peer's stolen time counts
+
+On [120 machines](time-table-120-machines.md) the read p99 was 35 ms against 26 with 0.13.0, in one run each. Three of the five slowest servers were primaries with under 3% of steal, and there were 9.7 transfers a second.
+So 48 four-core servers with mutual TLS [alternated](../experiments/waits-without-a-gain) between forced primaries and spread cells every 8 s, at the normal rate. The last 3.7 s of each phase count. Pairs are the median generator's p50 / p99 in ms.
+
+| Round | Primaries: cores | Read | Write | Spread: cores | Read | Write |
+|---|---|---|---|---|---|---|
+| 1 | 17.0 | 12.5 / 32.2 | 18.1 / 39.5 | 18.3 | 9.3 / 23.0 | 16.2 / 32.8 |
+| 2 | 16.9 | 11.5 / 28.8 | 16.9 / 37.3 | 18.0 | 9.1 / 20.7 | 15.9 / 30.6 |
+| 3 | 18.3 | 13.7 / 47.0 | 19.0 / 50.2 | 23.5 | 9.8 / **54.2** | 15.4 / **67.0** |
+| 4 | 16.6 | 11.3 / 35.4 | 17.7 / 42.8 | 19.5 | 9.4 / 29.7 | 16.6 / 39.4 |
+| 5 | 16.1 | 12.3 / 38.4 | 18.4 / 47.8 | 19.3 | 10.2 / 23.7 | 17.4 / 35.6 |
+| 6 | 15.8 | 11.8 / 39.7 | 17.9 / 47.1 | 18.8 | 9.8 / 23.1 | 16.6 / 32.5 |
+| 7 | 16.5 | 13.0 / 34.7 | 18.9 / 42.4 | 19.7 | 10.2 / 30.8 | 17.4 / 40.8 |
+
+**By the medians, spread cells have two thirds of the read p99 and a fifth less at the median, for 16% more CPU.** In round 3, a third of their ticks were missing, because nodes had stopped pacing.
+Two runs without switching had 18.1 and 15.4 cores, and read p99s of 25 and 35. A primary's confirmation takes 5 ms instead of 3.5, probably behind its own pages in the machine's software tunnel.
+
+**Decision:** the reserve follows the highest stolen share of the node and its live peers, which the heartbeats now carry. A node's own steal came too late and too rarely: each cell resigned whenever its primary's
+host first took time, which was probably most of those transfers. In the model with the recorded steal, the primaries' share at the normal load falls from 6% to none, and the transfers from 3.9 to 3.1 a second. Loads of a fifth keep their primaries.
+`TestBusyCellsOnSharedHostsSpreadAtOnceAndStaySpread` fails without the rule. Nodes on one machine all see the same steal, so nothing changes there.
+
+**The rule itself has not run on separate machines,** only its two outcomes. Steal stands in for the real cause, so a fleet with slow networks and no steal still gets primaries, and one bad host spreads the busy cells of all its peers.
