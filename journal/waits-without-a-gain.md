@@ -94,7 +94,7 @@ Forced primaries took 2.1 cores each, with a loop that was 66% busy. They would 
 | Target | State |
 |---|---|
 | `fleet-peak` within 25 / 10 ms, at 1.55 times | **Missed.** Every hop has a p99 of 2 to 3 ms while 21 of 32 virtual CPUs are busy, and so has the generator alone. Flushes add about 2 ms. No tick length reached 10 ms |
-| `fleet-rate` at 1.8 times, and 1.5 on machines | **Missed.** All replication takes 34% of a profile, of which system calls are 10 points and applies 10. No function of Tidemark in it has over 1.5%. Primaries would save 13% on machines, at a higher p99 |
+| `fleet-rate` at 1.8 times, and 1.5 on machines | **Missed.** All replication takes 34% of a profile, of which system calls are 10 points and applies 10. No function of Tidemark in it has over 1.5%. Primaries would save 14% on machines, at a higher p99 |
 | A read within 3 echoes, a write within 4.9 | **Missed:** 3.9 and 6.8. A bare read through a leader takes 2.4 to 2.7. A round must follow the read, so half a tick remains, and each round costs four packets |
 | Across shards within 1.5 times a plain write | **Met on loopback,** at 1.05. **Missed on machines:** 1.6, from 1.8, and at 25%, with 2.1 |
 | 1.2 and 2.5 times the CPU with 25% and 100% across shards | **Missed at 25%,** with 1.45 against spread cells; 100% had 2.0, from nine nodes in another run. Neither has changed. Batches that never close early reach 1.2, at a write p99 of 42 ms. No function of the commit has 0.7% |
