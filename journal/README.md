@@ -237,6 +237,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Where the time goes with large shards, on 21 machines](time-table-large-shards.md)
 - [Where the time goes on 120 machines, and where they break](time-table-120-machines.md)
 - [The memory of the simulation's seeds](memory-of-the-seeds.md)
+- [Trial of the promises, the manual and every scenario](trial-of-the-promises.md)
 - [One unreported failure in a run without faults](unreported-failure.md)
 - [Choosing the loads for the comparison with etcd](etcd-comparison.md)
 - [What real machines revealed](real-machines.md)
