@@ -51,6 +51,11 @@ The load was 1,000 rows/s. Each figure is the median of periods of 30 s.
 No shard split, no merge was given up, and `verify` passed. The merges logged 512 MB of records, and balancing moved 15 MB. Other work filled the machine's disk in one period, whose writes were refused; the merges went on after it.
 With such small shards, the reports and plans limit a cell to one merge in 2 s.
 
+[On 21 machines](snapshot-pacing.md#on-21-machines) at the main job's rate, with shards of 70 MB, the write and read p99 rose from 28 and 17 ms to 32 and 21. About two merges ran at a time, of four that would fit,
+and 25 finished in two minutes. That is 0.8 MB/s of records per node, or 0.4 MB/s of tables if rows compress by half, which is also the model's mean. One merge was given up, when a node was killed. That run was too short to converge.
+
+A consolidation does not pause for a burst, and a merging shard keeps its leader until its copy ends. That was not measured.
+
 ## Interactions
 
 A consolidation only offers merges. [Their rules and tests](merges.md) cover cross-shard writes, purges and cutoffs, erasure, seals, loads and undo, feeds, backups, recovery and old disks.

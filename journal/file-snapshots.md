@@ -55,7 +55,7 @@ The time is that of the whole command, with the rise of the rate. The CPU time i
   A repair runs up to eight transfers from several senders, each with its own pacer; that was not measured.
 - **The CPU time has no single cause.** In a profile with chunks of 256 KiB, about 20% were thread switches, 14% the two file operations, 10% the sockets, 8% copies,
   12% allocation and garbage collection, and 9% seven CRC passes. Each chunk is allocated four times. Going lower needs a connection of its own, which workers read and write with reused buffers.
-- On separate machines a move reached 170 MB/s, which was about their link's limit. That run had the first pacer; the new one has not run on a saturated link.
+- On separate machines a move reached 170 MB/s, which was about their link's limit. That run had the first pacer; the new one [has run on 21 machines](snapshot-pacing.md#on-21-machines).
 
 ### Fewer copies, and a wider margin
 

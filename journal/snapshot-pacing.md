@@ -30,3 +30,16 @@ With one slow sample a second, `TestRateFollowsTheLatency` had 93 MiB/s, and now
 ## On 21 machines
 
 The question for separate machines: does the foreground p99 at most double while a node is replaced, with [the wider margin](file-snapshots.md#fewer-copies-and-a-wider-margin), and during a [consolidation](consolidation.md)?
+
+[`replace.sh`](../experiments/large-shards/README.md) ran once on 21 four-core machines with 8.6 GiB each, in 504 shards that 0.13.0 had written. The load was 82,000 rows/s.
+One node was killed, an empty one joined, and ten seconds later the first was declared destroyed. The latencies are those of a further 2,000 rows/s, in periods of 3 s.
+
+| Phase | Periods | Write p99 in ms: median; highest | Read p99 | Copied by all nodes |
+|---|---|---|---|---|
+| Before the finalization | 8 | 28; 37 | 17; 28 | |
+| Consolidation | 16 | 32; 40 | 21; 31 | 16 MB/s |
+| Repair, which took about 12 s | 4 | 33; 33 | 21; 23 | 480 to 830 MB/s |
+| Balancing towards the new node, and consolidation | 13 | 26; 31 | 15; 21 | 100 to 440 MB/s, and 16 |
+
+**The p99 rose by at most 30%.** The new node had 5.4 GB after 70 s, behind a link of about 141 MiB/s. No answer was wrong. Three range deletes missed their cutoff's timeout, at times that were not recorded.
+The table omits the first 17 s after all nodes had restarted with the new release; the first period had a p99 of 5 s. The shards had about 70 MB, and the repair was too short to show a steady rate.
