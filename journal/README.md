@@ -9,7 +9,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [An index of tombstones instead of fragments](tombstone-index.md)
 - [The default cutoff comes from a majority](cutoff-from-a-majority.md)
 - [The leader coordinates a cutoff](cutoffs-through-the-leader.md)
-- [Pacing throttled waiting callers](pacing-and-waiting-callers.md)
+- [Pacing throttles waiting callers](pacing-and-waiting-callers.md)
 - [Fixing a default cutoff](cutoff-fence.md)
 - [Bounding callers' timestamps](future-timestamps.md)
 - [When a cross-shard commit becomes visible](commit-visibility.md)

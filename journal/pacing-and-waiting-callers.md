@@ -1,4 +1,4 @@
-# Pacing throttled waiting callers, one node at a time
+# Pacing throttles waiting callers, one node at a time
 
 ## Problem
 
@@ -18,20 +18,29 @@ A node [stays paced](event-loop.md) only while it keeps 80% of its unpaced rate.
   and stayed there until the common measurement, up to 8 s later. Probably a paced node of 0.13.0 also delayed its neighbors' confirmations, and so failed alone.
 - **A light load came first.** A node that was paced at 1,000 requests per second kept that reference when the callers arrived.
 
-## Changes
+## Tried, and withdrawn
 
-- The reference is the highest rate of two consecutive unpaced windows. The common measurement lowers it, and so does a fall to a quarter. A steady open load never has two such windows.
+[The patch](../experiments/pacing-variants/peak-rate.patch) has two rules.
+
+- The reference is the highest rate of two consecutive unpaced windows. The common measurement lowers it, and so does a fall to a quarter.
 - A rise to four times the reference brings the measurement forward to the end of the second.
 
-| Gets of 256 callers, thousands per second; five alternating runs of 3 s on a busy machine | Median |
+| Gets of 256 callers, thousands per second; five alternating runs of 3 s | A busy machine | Median | A calmer one | Median |
+|---|---|---|---|---|
+| 0.13.0 | 158, 108, 140, 210, 215 | 158 | 232, 320, 271, 254, 314 | 271 |
+| Without the patch | 91, 143, 241, 105, 72 | 105 | 236, 281, 276, 327, 257 | 276 |
+| With it | 98, 151, 185, 271, 206 | 185 | | |
+| With a peak that counts only after a failed attempt | | | 155, 300, 272, 243, 143 | 243 |
+
+**I adopted it on the first series, and that was wrong.** I had argued that a steady open load never has two unpaced windows. It has them after each stall, with the backlog's rate, and whenever leaderships move.
+The pacer's model then stays unpaced until the common measurement, for up to 8 s. One round on separate machines lacked a third of its ticks, and cost 25% more CPU; it was not traced, but fits that.
+The last row repairs the moves in the model, but not the stalls, and shows no gain. The main job ranks higher, so the product has neither rule.
+
+## What stands in the way
+
+**Closed loops of a few hundred callers can still run at a third of their rate for up to 8 s.** A node cannot tell from its own rate whether a neighbor's pacing or the load itself has lowered it.
+
+| Left to try | Why it may work |
 |---|---|
-| 0.13.0: 158, 108, 140, 210, 215 | 158 |
-| Before: 91, 143, 241, 105, 72 | 105 |
-| With both changes: 98, 151, 185, 271, 206 | 185 |
-
-The first change alone, with a fall to a half, had 130, 164 and 128: two paced nodes already halve the rate.
-
-## What it costs, and what is left
-
-- After a load has fallen by between a fifth and three quarters while its node was unpaced, the node stays unpaced for up to 8 s. That costs CPU time, and no latency.
-- One or two nodes can still outlast a common attempt, because the rate recovers as the others give up. A verdict at a fixed time would end that, but needs enough requests in 16 ms. It was not built.
+| A verdict at a fixed time in a common attempt | All nodes are still paced then. Today the rate recovers as the first ones give up, and the last ones pass. It needs enough requests in 16 ms |
+| A node that gives up tells its peers in its heartbeats | They would end their attempts too. One node's stall would then unpace its neighbors |

@@ -87,6 +87,7 @@ The groups are ordered worst first. Each bug's link gives the cause and a test t
 | All nodes pause for a second under 1,000 clients, near capacity | Writes stay slow for 6 to 10 s | Leave spare capacity | [open](known-pause-recovery.md) |
 | Each of many range deletes hides over 16 versions, and a replica has not indexed them at its promotion, merge, snapshot or replay; or an index nearly fills its budget | The first scans, or those of old timestamps, are over 10 times slower | The background indexes the span; raise `--memory` for old timestamps | [open](large-span-outruns-index.md) |
 | Stalled consumers of a backlog of large rows fill a node's feed memory, and another feed is over 2 s behind | That feed catches up slowly, one row for each poll; a row above its share of the budget waits 30 s or more | Disconnect the stalled consumers, or use another node | [partly fixed](late-feed-waits-for-stalled-catch-ups.md) |
+| A few hundred callers each wait for their response, and one node stays paced after a common attempt | Their rate falls to as little as a third, for up to 8 s | Keep more calls in flight, or set `--cycle-interval` to 0 | [open](paced-neighbor-throttles-waiting-callers.md) |
 | A shard's changes since its base far exceed 128 MiB, or 6% of `--memory` if that is less | A restore's time grows with their square | Take bases more often, and one after a bulk load; restore on nodes with at least 3 GiB | [open](restore-time-quadratic.md) |
 | A leader fails while every disk takes seconds to sync | The election takes about ten syncs | None | [open](slow-disk-election.md) |
 | Single operations on three `tables/` volumes of a shard keep taking over 2 s | `status` alternates between `AVAILABLE` and `UNAVAILABLE` | Lower the load, or use faster volumes | [partly fixed](slow-tables-flapping.md) |

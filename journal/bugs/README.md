@@ -469,6 +469,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [An abandoned transfer logs an entry that no follower can receive](oversized-log-entry.md) | fixed |
 | [`import --overwrite` restores a point-deleted row if its key was written again](overwrite-restores-deleted.md) | fixed |
 | [A deposed leader kept an overwritten Rejoin](overwritten-rejoin-retained.md) | fixed |
+| [One paced node lets the others throttle waiting callers too](paced-neighbor-throttles-waiting-callers.md) | open |
 | [A panic loses the queued log records](panic-loses-log-records.md) | open |
 | [An undo for one tenant made later restores return another tenant's purged rows](partial-undo-restores-other-tenant.md) | fixed |
 | [Connections without a certificate made a TLS node exit](peer-prefix-descriptors.md) | fixed |
