@@ -72,4 +72,4 @@ The slow `full-disk` also suggests that a purge frees no space while an earlier 
 ## The seeds
 
 [Their memory](memory-of-the-seeds.md) is bounded now. Of 12,000 new seeds, 17 failed because the hold of an undo reached a shard below cluster version 7, which has been fixed.
-At `870f2340`, seed 521465 also ended a committed undo as refused. It passed on later code, and was not traced. Another 10,000 seeds passed at `776b962c`.
+At `870f2340`, seed 521465 also ended a committed undo as refused. A later trace showed that the job had never committed: the failed call had returned its unstored state beside its error, which gRPC would have dropped. A failed call now has no result. Another 10,000 seeds passed at `776b962c`.

@@ -77,7 +77,7 @@ With the command and all five nodes killed during the copy, every row returned a
 | Rate limits | Its scans are charged as the command's were. |
 | Backups, restores | The ledger has the marks and no job, so a restore refuses the purge unless it is named. Loads wait for the ledger. |
 | Recovery, old disks | A recovery can lose the row or the holds. The job then times out or stops, and the runbook's repetition of recent undos applies. |
-| Full disks | A failed write is retried under the holds (untested). |
+| Full disks | A failed write is retried under the holds. Only [a trial on real processes](trial-of-undo-restores-and-consolidation.md) covers that. |
 | Mixed releases | Below cluster version 7 the command drives the undo, in the files `legacy_undo*.go`. `MarkPurgeUndone` stays for other programs. |
 
 ## What it does not close
