@@ -55,7 +55,26 @@ So the release has **56 to 60% of a new cluster's rows per core; the target of 8
 
 Do 24 machines with 1 TB each carry 470,000 rows/s, also from cold caches and after the loss of one? Only separate disks can tell.
 
-Five nodes of 929 GB on one machine and one disk got 98,000 rows/s with 5% older pages, from cold caches, and a merge of 35 MB/s. With direct reads they served the rate within 5 s, but the p99 stayed in seconds for 15 s.
+**They do not: the target is missed.** 24 servers of four cores had 930 GB each, 960 shards, 5% older pages and a merge of 35 MB/s; 20 machines of three cores sent the load. Each row is one run, with the median generator's p50 / p99 in ms.
+No checker found a violation. The hosts were busy: the generators lost 10 to 16% of their time, and one server up to 38%.
+
+| Offered rows/s | After | Served | Failed calls | Write | Read | Echo |
+|---|---|---|---|---|---|---|
+| 470,000 | 15 s from cold caches | 410,000 | 881,000 in 15 s | 151 / 741 | 135 / 11,993 | 8.8 / 39 |
+| 470,000 | 25 s from cold caches | 454,000 | 321,000 in 20 s | 101 / 1,401 | 84 / 1,434 | 9.8 / 57 |
+| 470,000 | That run, and then a machine is lost for 8 s and rebooted | 448,000 | 347,000 in 22 s | The worst second's p99: 2,196 | 2,204 | |
+| 235,000 | 25 s from cold caches | 233,000 | 0 | 36 / 369 | 27 / 354 | 5.3 / 47 |
+| 470,000 | That run, and 20 s | 450,000 | 241,000 in 20 s | 95 / 1,352 | 80 / 1,343 | 10.3 / 47 |
+
+- **Warm caches did not help, so cold reads are not the main limit.** In the last row the loops were busy for 85% of the time, a server used 1.6 of its four cores, and a request waited 15 ms for the loop and 5 for its turn to read.
+  In one server's profile of the second row, the loop had 22% of the CPU time, which is a third of a core: it is mostly waiting, for a core or the host. The machines were 72% busy, with their network tunnels.
+- The rest of that profile: **the first touch of fresh memory 18%,** the merge 17%, scans 17%, and starting disk requests 2%. The heap is still growing in a run of minutes.
+- In the first row, one server's reads waited 10 s on average for their turn. **A read in the fetch queue has no deadline,** like one that waits for a worker. The cause on that server was not found.
+- The limit of 20,000 open files kept about a third of a leader's tables and their second descriptors open.
+- **There is no control without clones:** the run that was meant as one got them, because a repeated `--merge-rates` appends. So these runs do not separate the size from the rate and the hosts. That control comes next.
+- An earlier attempt on five servers measured nothing: ageing a template took over four minutes there. Zstandard with a window of 64 MiB packs one into 490 MB, which is quicker to copy.
+
+Before that, five nodes of 929 GB on one machine and one disk got 98,000 rows/s with 5% older pages, from cold caches, and a merge of 35 MB/s. With direct reads they served the rate within 5 s, but the p99 stayed in seconds for 15 s.
 Without them that took 3 s. That is one run each, and neither is fair: the first was its virtual machine's first, and in the second all clones shared the template's cached index pages.
 In a local profile, **the first touch of fresh memory** took 28% of a cold start's CPU time, and reading indexes 12%. A channel's first page allocates about 150 KB, and takes about eight disk requests.
 
