@@ -137,11 +137,13 @@ func (leadership *leadership) sendAppend(follower *follower) bool {
 }
 
 // getBacklogDelay returns the time until a lagging follower may get more entries. A catch-up that commits wait for is not paced by their latency.
+// They also wait for it if the other followers are live, but slow, stalled or out of space.
 func (leadership *leadership) getBacklogDelay(now time.Duration) time.Duration {
 	replica := leadership.replica
 	delay := replica.host.backlog.GetDelay(now)
 	if leadership.hasQuorumOf(func(follower *follower) bool {
-		return replica.isLive(follower.ID) && !replica.group.IsUncached(follower.MatchIndex+1)
+		return replica.isLive(follower.ID) && !replica.host.Liveness.IsSlow(follower.ID.GetNode()) && follower.diskFlags == 0 &&
+			!replica.group.IsUncached(follower.MatchIndex+1)
 	}) {
 		delay = max(delay, replica.host.catchUp.GetDelay(now))
 	}

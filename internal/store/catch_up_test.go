@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/transport"
 )
@@ -58,4 +59,16 @@ func TestCatchUpThatAQuorumNeedsIsNotPaced(t *testing.T) {
 		cluster.sendRequest(leader, cluster.makePut("key", "value"), 50*time.Millisecond)
 	}
 	require.NotNil(t, cluster.sendRequest(leader, cluster.makePut("key", "value"), 50*time.Millisecond).GetWrite())
+}
+
+func TestCatchUpIsNotPacedWhileTheOtherFollowersCannotLog(t *testing.T) {
+	cluster, followers, _ := startCatchUp(t)
+	cluster.writeSteadily(200 * time.Millisecond)
+	leader := cluster.waitForLeader()
+	followers[1].process.SetStalled(env.TaskLog, true)
+	followers[2].process.SetStalled(env.TaskLog, true)
+	startTime := cluster.world.GetMonotonicTime()
+	for cluster.sendRequest(leader, cluster.makePut("key", "value"), 50*time.Millisecond).GetWrite() == nil {
+	}
+	require.Less(t, cluster.world.GetMonotonicTime()-startTime, 600*time.Millisecond)
 }

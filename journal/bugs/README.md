@@ -44,6 +44,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [Reads that reached their deadline leaked the response budget](cancelled-read-leak.md) | fixed |
 | [A purge without a fence took effect after its half-closed stream was cancelled](cancelled-stream-purge.md) | fixed |
 | [The catch-up of a returning zone delays all commits](catch-up-delays-commits.md) | fixed |
+| [A catch-up stayed paced although commits waited for it](catch-up-paced-behind-stalled-disks.md) | fixed |
 | [The default `--memory` ignored `memory.high`](cgroup-memory-high.md) | fixed |
 | [All versions of one key go into one change file](change-file-unbounded.md) | fixed |
 | [`CheckPurge` contradicted `Write` for a named batch](check-purge-mutations.md) | fixed |
