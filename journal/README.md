@@ -156,6 +156,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Trial of counter groups, session reads, admission and primaries](trial-of-counters-sessions-and-admission.md)
 - [Trial of file snapshots, stored receipt states and machine labels](trial-of-snapshots-receipts-and-machines.md)
 - [Trial of undo jobs, restored tables, consolidation and direct reads](trial-of-undo-restores-and-consolidation.md)
+- [Trial of early reads and of the paced catch-up](trial-of-early-reads-and-catch-up.md)
 - [Wake-ups, pacing and processors](event-loop.md)
 - [Pacing within the latency limits](pacing.md)
 - [Threads and ticks that follow the load](threads-follow-load.md)
