@@ -64,7 +64,7 @@ The pacer only delays appends of committed entries, so no answer depends on it.
 
 | With | Test, or why there is none |
 |---|---|
-| A second failure | `TestCatchUpThatAQuorumNeedsIsNotPaced` |
+| A second failure | `TestCatchUpThatAQuorumNeedsIsNotPaced`, `TestCatchUpIsNotPacedWhileTheOtherFollowersCannotLog`, `TestNewLeaderDoesNotPaceTheCatchUpThatItsQuorumNeeds` |
 | Moves, old disks | A learner or a returned voter gets at least three times the proposals: `TestCatchUpOutpacesTheProposalsWhateverTheLatency`. Snapshots have their own limit. |
 | Erasure, full disks | The leader truncates its log as before, and then sends a snapshot. |
 | Splits, merges, cross-shard writes, purges, holds, seals, loads, feeds, backups, recovery, roles | They wait only for a quorum. A revocation of session reads waits for the catch-up. |

@@ -116,8 +116,9 @@ func (leadership *leadership) sendAppend(follower *follower) bool {
 		}
 	}
 	if isUncached && firstIndex <= replica.state.AppliedIndex {
-		startTime := host.Loop.GetMonotonicTime()
-		if delay := leadership.getBacklogDelay(startTime); delay > 0 {
+		// A catch-up that commits wait for is neither paced by their latency, nor charged to the other catch-ups.
+		startTime, isPaced := host.Loop.GetMonotonicTime(), leadership.hasQuorumOf(leadership.canAcknowledgeNow)
+		if delay := host.getBacklogDelay(startTime, isPaced); delay > 0 {
 			if host.throttledLeaders.addReplica(replica) {
 				host.stats.BacklogPauses++
 				host.Loop.Schedule(delay, func() { host.throttledLeaders.drainReplicas((*Replica).markChanged) })
@@ -126,7 +127,9 @@ func (leadership *leadership) sendAppend(follower *follower) bool {
 		}
 		defer func() {
 			host.backlog.RecordRead(startTime, host.Loop.GetMonotonicTime(), follower.NextIndex-firstIndex, host.Liveness.GetUtilization())
-			host.catchUp.RecordSend(startTime, replica.group.GetEntryBytes(firstIndex, follower.NextIndex))
+			if isPaced {
+				host.catchUp.RecordSend(startTime, replica.group.GetEntryBytes(firstIndex, follower.NextIndex))
+			}
 		}()
 	}
 	needsSnapshot, err := replica.raft.SendAppend(follower.Progress, maxEntryCount)
@@ -136,18 +139,20 @@ func (leadership *leadership) sendAppend(follower *follower) bool {
 	return err == nil // The log has reported an error.
 }
 
-// getBacklogDelay returns the time until a lagging follower may get more entries. A catch-up that commits wait for is not paced by their latency.
-// They also wait for it if the other followers are live, but slow, stalled or out of space.
-func (leadership *leadership) getBacklogDelay(now time.Duration) time.Duration {
-	replica := leadership.replica
-	delay := replica.host.backlog.GetDelay(now)
-	if leadership.hasQuorumOf(func(follower *follower) bool {
-		return replica.isLive(follower.ID) && !replica.host.Liveness.IsSlow(follower.ID.GetNode()) && follower.diskFlags == 0 &&
-			!replica.group.IsUncached(follower.MatchIndex+1)
-	}) {
-		delay = max(delay, replica.host.catchUp.GetDelay(now))
+// getBacklogDelay returns the time until a lagging follower may get more entries.
+func (host *Host) getBacklogDelay(now time.Duration, isPaced bool) time.Duration {
+	if isPaced {
+		return max(host.backlog.GetDelay(now), host.catchUp.GetDelay(now))
 	}
-	return delay
+	return host.backlog.GetDelay(now)
+}
+
+// canAcknowledgeNow reports whether a commit can rely on follower without a catch-up. While follower is probed or
+// gets a snapshot, its MatchIndex may precede the log, which IsUncached does not report.
+func (leadership *leadership) canAcknowledgeNow(follower *follower) bool {
+	replica := leadership.replica
+	return follower.State == raft.Replicating && !replica.group.IsUncached(follower.MatchIndex+1) && follower.diskFlags == 0 &&
+		replica.isLive(follower.ID) && !replica.host.Liveness.IsSlow(follower.ID.GetNode())
 }
 
 // prefetchEntries reports whether an append from firstIndex needs no disk read. Otherwise the leader continues after one.

@@ -72,3 +72,40 @@ func TestCatchUpIsNotPacedWhileTheOtherFollowersCannotLog(t *testing.T) {
 	}
 	require.Less(t, cluster.world.GetMonotonicTime()-startTime, 600*time.Millisecond)
 }
+
+// The catch-up of its other shard has used up the new leader's rate, and it knows no MatchIndex of the returned followers.
+func TestNewLeaderDoesNotPaceTheCatchUpThatItsQuorumNeeds(t *testing.T) {
+	cluster := startTestClusterWithMemory(t, 5, 1<<30)
+	childLeader, others := cluster.splitAndListChildVoters(testShardID + 1)
+	cluster.transferLeadership(cluster.waitForLeader(), others[0])
+	cluster.waitUntil("the transfer", time.Second, func() bool { return cluster.findLeader(testShardID) == others[0] })
+	writeToBothShards := func(duration time.Duration) {
+		for endTime := cluster.world.GetMonotonicTime() + duration; cluster.world.GetMonotonicTime() < endTime; {
+			cluster.put("z", "value")
+			cluster.writeSteadily(time.Millisecond)
+		}
+	}
+	cluster.requestCheckpoints()
+	writeToBothShards(time.Second)
+	for _, lagging := range others[2:] {
+		lagging.process.Pause()
+	}
+	cluster.world.RunFor(time.Second)
+	value := makeIncompressibleValue(32 << 10)
+	for range catchUpBacklogBytes / len(value) {
+		cluster.put("large", value)
+		cluster.put("z", value)
+	}
+	writeToBothShards(5 * time.Second)
+	for _, lagging := range others[2:] {
+		lagging.process.Resume()
+	}
+	writeToBothShards(300 * time.Millisecond)
+	childLeader.kill()
+	others[1].kill()
+	startTime := cluster.world.GetMonotonicTime()
+	for cluster.sendRequest(others[0], cluster.makePut("z", "value"), 20*time.Millisecond).GetWrite() == nil {
+		cluster.writeSteadily(10 * time.Millisecond)
+	}
+	require.Less(t, cluster.world.GetMonotonicTime()-startTime, 600*time.Millisecond)
+}

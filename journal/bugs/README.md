@@ -433,6 +433,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A tenant's 1,000 undone purges kept a purge of its neighbors from being undone](neighbor-marks-defeat-undo.md) | fixed |
 | [Nodes did not find each other after every address changed](new-addresses-start-order.md) | fixed |
 | [A change of leader silenced TidemarkRetentionOverdue while the deletes still failed](new-leader-hides-overdue-retention.md) | fixed |
+| [A new leader paced the catch-up that its first commit needed](new-leader-paces-its-quorum.md) | fixed |
 | [A split or restart during the wait for change files makes an erasure late](new-replica-repeats-backup-wait.md) | open |
 | [A receipt said "Newer rows: none" without checking its hidden keys](newer-rows-ignore-hidden-keys.md) | fixed |
 | [A repository on a default NFS mount did not show every file to every node](nfs-caches-repository-names.md) | fixed |
