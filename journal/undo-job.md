@@ -86,3 +86,9 @@ With the command and all five nodes killed during the copy, every row returned a
 |---|---|
 | [rerun-refused-after-import](bugs/rerun-refused-after-import.md) | Its undo case needs an edited file, whose values the job never sees, and the two clusters of its proof stay equal. Its other cases have no undo. |
 | [import-restores-deleted-rows](bugs/import-restores-deleted-rows.md) | The missing deletions are another cluster's. A job knows only its own cluster's receipts. |
+
+## Two tests that assumed a dead undo
+
+Both repair a damaged file of the repository, and then expected the failed undo's holds to remain. A job now finishes by itself after the repair, so they failed on a busy machine, with the right rows.
+`TestFailedUndoKeepsItsHoldsAndNamesItsMarks` now repairs the file after it has checked the holds. `TestLiveUndoOutlastsTheHistory` accepts a rerun that is refused because the first job has ended, and requires the same rows.
+A delay of 8 s before that rerun reproduced the refusal.

@@ -26,6 +26,8 @@ type policyUndo struct {
 	arguments    []string
 	lastValue    string
 	expectedRows []string
+	// repairFile, unless it is nil, ends the failure. A job may then finish, and release its holds, at any time.
+	repairFile func()
 }
 
 func startPolicyUndo(t *testing.T, command string) *policyUndo {
@@ -92,7 +94,7 @@ func (undo *policyUndo) listUndoneIDs() (purgeIDs []string) {
 	return purgeIDs
 }
 
-// Each of these runs the command with one failure, and then removes what would also fail an administrator's rerun.
+// Each of these runs the command with one failure, and then removes what would also fail an administrator's rerun, or sets repairFile.
 
 func (undo *policyUndo) failCheck() commandResult {
 	undo.revokeWrite("--prefix", "a/")
@@ -160,7 +162,7 @@ func (undo *policyUndo) failLastFile() commandResult {
 	}
 	data := readTestFile(undo.t, path)
 	require.NoError(undo.t, os.WriteFile(path, []byte(data[:len(data)-5]), 0o600))
-	defer func() { require.NoError(undo.t, os.WriteFile(path, []byte(data), 0o600)) }()
+	undo.repairFile = func() { require.NoError(undo.t, os.WriteFile(path, []byte(data), 0o600)) }
 	return undo.runAsTenant(func() {})
 }
 
@@ -218,6 +220,9 @@ func TestFailedUndoKeepsItsHoldsAndNamesItsMarks(t *testing.T) {
 					for _, purgeID := range undoneIDs {
 						assert.Contains(t, namedMarks, purgeID, result.stderr)
 					}
+				}
+				if undo.repairFile != nil {
+					undo.repairFile()
 				}
 				undo.target.requireExit(exitSuccess, undo.arguments...)
 				undo.target.requireRows("a/", undo.expectedRows...)
