@@ -92,3 +92,5 @@ With the command and all five nodes killed during the copy, every row returned a
 Both repair a damaged file of the repository, and then expected the failed undo's holds to remain. A job now finishes by itself after the repair, so they failed on a busy machine, with the right rows.
 `TestFailedUndoKeepsItsHoldsAndNamesItsMarks` now repairs the file after it has checked the holds. `TestLiveUndoOutlastsTheHistory` accepts a rerun that is refused because the first job has ended, and requires the same rows.
 A delay of 8 s before that rerun reproduced the refusal.
+A model that read this change found it less strict. The test therefore also reruns before the repair, which must not be refused, and deletes a key in its last shard.
+That reader found the same race in `TestSlowUndoOfATenantKeepsItsHoldIfItIsInterrupted`, which now checks the hold and accepts the same refusal. `TestLiveUndoWhoseLaterPageFindsNoRepositoryHasAnUnknownOutcome` still relies on unmounting before 30 shards have loaded.

@@ -174,15 +174,26 @@ func TestLiveUndoRestoresTheRowsJustBeforeThePurge(t *testing.T) {
 	runner.requireRows("acme/", "acme/1=redacted", "acme/2=later")
 }
 
+// rerunUndoBeyondTheHistory returns once the undo has ended. If the first job finishes before the rerun has a hold, the rerun is refused.
+func (runner commandRunner) rerunUndoBeyondTheHistory(arguments ...string) {
+	if rerun := runner.runWithInput("", arguments...); rerun.exitCode != exitSuccess {
+		require.Equal(runner.t, exitInvalidInput, rerun.exitCode, rerun.stderr)
+		require.Regexp(runner.t, "history|--allow-lost-deletes|GC threshold", rerun.stderr)
+		runner.waitUntil(func() bool { return !strings.Contains(runner.requireExit(exitSuccess, "hold", "list").stdout, "undo-") })
+	}
+}
+
 func TestLiveUndoOutlastsTheHistory(t *testing.T) {
 	t.Parallel()
 	directory, secret := t.TempDir(), rand.Text()
 	runner, cluster := startSingleNode(t, local.Options{SplitKeys: [][]byte{[]byte("acme/m")}})
 	runner.putRow("acme/a", "value")
 	runner.putRow("acme/deleted", "value")
+	runner.putRow("acme/removed", "value")
 	runner.putRow("acme/z", secret)
 	runner.requireExit(exitSuccess, "backup", "create", "file://"+directory)
 	runner.requireExit(exitSuccess, "delete", "acme/deleted")
+	runner.requireExit(exitSuccess, "delete", "acme/removed")
 	purge := runner.runPurgeAndWait("--prefix", "acme/", "--name", "mistake")
 	arguments := []string{"backup", "restore", "file://" + directory, "--live", "--prefix", "acme/", "--undo", "mistake", "--yes"}
 	lastFile := listFilesWith(t, directory, secret)[0]
@@ -193,14 +204,9 @@ func TestLiveUndoOutlastsTheHistory(t *testing.T) {
 
 	restartWithShortHistory(t, cluster)
 	runner.waitUntilForgotten("other", fmt.Sprint(purge.CommitTimestamp))
-	require.Contains(t, runner.requireExit(exitSuccess, "hold", "list").stdout, "undo-")
+	runner.requireExit(exitOutcomeUnknown, arguments...) // The holds keep a rerun from being refused.
 	require.NoError(t, os.WriteFile(lastFile, []byte(data), 0o600))
-	// The first job may finish before the rerun has a hold. That is then refused, like any undo beyond the history.
-	if rerun := runner.runWithInput("", arguments...); rerun.exitCode != exitSuccess {
-		require.Equal(t, exitInvalidInput, rerun.exitCode, rerun.stderr)
-		require.Contains(t, rerun.stderr, "the history")
-		runner.waitUntil(func() bool { return !strings.Contains(runner.requireExit(exitSuccess, "hold", "list").stdout, "undo-") })
-	}
+	runner.rerunUndoBeyondTheHistory(arguments...)
 	runner.requireRows("acme/", "acme/a=value", "acme/z="+secret)
 }
 

@@ -98,9 +98,10 @@ func TestSlowUndoOfATenantKeepsItsHoldIfItIsInterrupted(t *testing.T) {
 	require.Empty(t, results)
 	require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGINT))
 	result := <-results
-	cluster.removeUndoLimit()
 	require.Equal(t, exitOutcomeUnknown, result.exitCode, result.stderr)
-	cluster.requireExit(exitSuccess, "purge", "undo", "mistake", "--yes", "--user", "app")
+	require.Contains(t, cluster.requireExit(exitSuccess, "hold", "list").stdout, "undo-")
+	cluster.removeUndoLimit()
+	cluster.rerunUndoBeyondTheHistory("purge", "undo", "mistake", "--yes", "--user", "app")
 	require.Len(t, cluster.readRows("scan", "--prefix", "a/"), 600)
 }
 
