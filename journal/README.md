@@ -234,6 +234,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Where the time goes in release 0.14.0](time-table-0.14.0.md)
 - [Release 0.14.0 against 0.13.0 on one machine](time-table-0.14.0-local.md)
 - [Release 0.14.0 with large shards, against 0.13.0](results-of-large-shards.md)
+- [Release 0.14.0 with direct reads, against 0.13.0](results-of-direct-reads.md)
 - [How much room a primary needs](room-for-a-burst.md)
 - [Where the time goes with large shards, on 21 machines](time-table-large-shards.md)
 - [Where the time goes on 120 machines, and where they break](time-table-120-machines.md)
