@@ -1,8 +1,8 @@
 # Release 0.14.0 with direct reads, against 0.13.0
 
 **`fleet-rate` stores 1.53 times the rows per core, and `fleet-peak` 1.17 times. The targets of 1.8 and 1.55 are missed.**
-[The previous runs](results-of-large-shards.md) had 1.58 and 1.23, within these rounds' range: with data in memory, the work since then shows no measurable gain.
-**The new release compacted in none of these runs,** and it collapsed in one, while the host stole 39% of the CPU time.
+[The previous runs](results-of-large-shards.md) had 1.58 and 1.23, within these rounds' ranges: with data in memory, the work since then shows no measurable gain.
+**The new release compacted in none of these runs,** and it collapsed in one, while the host stole 39% of the CPU time. [With 200 GB per node](#200-gb-per-node) it has 1.17 times, and a worse p99.
 
 ## Method
 
@@ -102,4 +102,29 @@ All served the offered 35,000 rows/s, with no violation and no failed call in th
 | `small-deletes` | | 11,956; 10,903 | **0.91** | 18.3; **20.1** | 8.2; **9.7** | 120; 99 | 5; 0 | 0; 7 |
 
 **These ratios do not meet the target of 1.8:** the same traffic has 1.53 at its defined size and duration. Within 6 s the new release flushes less, and the host stole 32 s from the old release's first five runs, against at most 4 s from each other group.
-`small-deletes` is worse in every column. Its ten tenants leave most of the old release's shards empty, which probably removes the gain of fewer shards.
+`small-deletes` is worse in rows per core and in both p99s. Its ten tenants leave most of the old release's shards empty, which probably removes the gain of fewer shards.
+
+## 200 GB per node
+
+**Five cloned nodes store 1.17 times the old release's rows per core, with a worse p99 in every round.** Here "new" is `f041dd85`. The releases alternated on another such machine, whose host stole at most 1.3 s of a run.
+Each node had 186 GB of [clones](../docs/internals/measuring.md#cloned-nodes), and all runs served the offered 19,600 rows/s, with no violation and no failed call in the measured time.
+
+```sh
+experiments/cloned-nodes/build OUT && OUT/make-templates
+OUT/measure cloned --servers OUT/current/tidemark --generator OUT/current/tidemark --merge-rates=4.5 --shards-per-node 8 \
+  --seed 4301 --preload 35s --warm-up 20s --duration 25s -- --read-back=2s   # old: OUT/baseline/tidemark, a rate of 6, and 75 shards
+```
+
+| Release | Seed | Rows/s per core | Write p50 / p99 | Read p50 / p99 | Flushes | The merge's MB/s per node | µs per row | With the model's compactions |
+|---|---|---|---|---|---|---|---|---|
+| Old | 4301 | 7,989 | 10.9 / 18.3 | 4.2 / 8.5 | 100 | **0** | 125 | 137 |
+| | 4302 | 9,661 | 10.4 / 16.6 | 4.0 / 7.3 | 110 | **0** | 104 | 115 |
+| | 4303 | 8,390 | 10.8 / 17.7 | 4.2 / 7.9 | 106 | **0** | 119 | 131 |
+| New | 4301 | 9,821 | 10.3 / 19.8 | 4.6 / 8.8 | 20 | **0** | 102 | 110 |
+| | 4302 | 10,227 | 9.9 / 19.5 | 4.4 / 8.5 | 20 | 4.9 | 98 | 98 |
+| | 4303 | 9,322 | 10.2 / 20.1 | 4.6 / 8.8 | 20 | 4.9 | 107 | 107 |
+
+- **The merge that stands in for compactions wrote nothing in four of the six runs,** which flatters them by up to 9%. Why it stalls is still unknown.
+  The last column adds [the model's cost](direct-reads.md#compactions-in-the-steady-state) to those four: 11.4 µs for the old release, and 8.6 for the new. It is an estimate, not a measurement.
+- The rounds' measured ratios are 1.23, 1.06 and 1.11, and the releases' ranges overlap. With that estimate they are 1.24, 1.17 and 1.22.
+- No leader moved, and the busiest node had 20 to 21% of the writes, so the new release had no primary. No new cluster ran beside the clones, so these runs say nothing of the target of 85%.
